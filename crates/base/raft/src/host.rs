@@ -19,7 +19,7 @@ use self::worker::{Mailbox, Worker};
 use crate::disk::Disk;
 use crate::heartbeat_repeater::HeartbeatRepeater;
 use crate::inputs::Queue;
-use crate::{Crowd, GroupId, Limits, Message, Placement, Status, Vouch, Witness};
+use crate::{Crowd, GroupId, Limits, Message, Placement, Status, Vouch, Wish, Witness};
 
 /// How much of its peers' messages may wait for a group. Raft sends again what is dropped.
 const QUEUED_MESSAGE_BYTES: usize = 64 << 20;
@@ -195,9 +195,14 @@ impl<M: Machine> Replicas<M> {
             .for_each(|handle| handle.worker.mailbox.lock().is_stood_down = true);
     }
 
-    /// Has a follower ask its leader to hand over, as soon as it could go on at once. This is to be repeated.
-    pub fn bid(&self, group: GroupId) {
-        self.post(group, |mailbox| mailbox.is_bidding = true);
+    /// Gives each replica its wish, which holds until the next call.
+    pub fn wish(&self, wish_of: impl Fn(GroupId) -> Wish) {
+        for (&group, handle) in &*self.running.read() {
+            let wish = wish_of(group);
+            if std::mem::replace(&mut handle.worker.mailbox.lock().wish, wish) != wish {
+                handle.waker.wake_by_ref();
+            }
+        }
     }
 
     /// Has the replicas take this crowd's changes only on a beat, until the next call.

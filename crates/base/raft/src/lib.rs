@@ -27,7 +27,7 @@ mod replica;
 mod shares;
 mod status;
 
-pub use consensus::{Limits, Witness};
+pub use consensus::{Limits, Wish, Witness};
 pub use gathering::Crowd;
 pub use group::{GroupId, Placement, Vouch};
 pub use host::{Owner, Platform, Rejected, Replicas, Work};

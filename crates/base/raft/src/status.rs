@@ -18,7 +18,7 @@ pub struct Status {
     pub is_leading: bool,
     /// A bid of this follower's could be granted.
     pub may_bid: bool,
-    /// This leader has taken over from a slow one, and does not yet hand back to the placement's first.
+    /// This leader wishes to lead, and so does not hand back to the placement's first.
     pub keeps_lead: bool,
     pub membership: Membership,
     /// The members that answer, and are at most a second behind. Only a leader knows.

@@ -3,11 +3,9 @@
 //! Names are hashed, so a burst gives every shard about the same work, and every relay a fair sample of it.
 //! So a relay can tell a slow server by its progress, at once, and with no message.
 
-use std::time::Duration;
-
 use shoal_proto::flow::Class;
 use shoal_proto::relay::Envelope;
-use shoal_proto::{HashMap, NodeId, ShardId, Time};
+use shoal_proto::{HashMap, NodeId, ShardId};
 
 use crate::leaders::Leaders;
 
@@ -17,33 +15,22 @@ pub struct Backlog {
     pub waiting: usize,
     /// How many have left since the relay's start.
     pub ended: u64,
-    /// The sum of the times at which those that wait arrived.
-    arrivals: Duration,
-}
-
-impl Backlog {
-    /// The sum of how long each has waited so far.
-    pub fn waited(&self, now: Time) -> Duration {
-        (now.0 * self.waiting as u32).saturating_sub(self.arrivals)
-    }
 }
 
 #[derive(Default)]
 pub struct Backlogs(HashMap<ShardId, Backlog>);
 
 impl Backlogs {
-    pub fn add(&mut self, envelope: &Envelope, arrived: Time) {
+    pub fn add(&mut self, envelope: &Envelope) {
         if let Some(backlog) = self.counting(envelope) {
             backlog.waiting += 1;
-            backlog.arrivals += arrived.0;
         }
     }
 
-    pub fn remove(&mut self, envelope: &Envelope, arrived: Time) {
+    pub fn remove(&mut self, envelope: &Envelope) {
         if let Some(backlog) = self.counting(envelope) {
             backlog.waiting -= 1;
             backlog.ended += 1;
-            backlog.arrivals -= arrived.0;
         }
     }
 

@@ -106,6 +106,11 @@ impl Credit {
         self.lines.contains_key(&job) || self.crowds.contain(now, job, session)
     }
 
+    /// Whether this session stands in line, and has no data under way.
+    pub fn only_waits(&self, session: SessionId) -> bool {
+        self.waiters.contains_key(&session) && !self.debts.contains_key(&session)
+    }
+
     pub fn level(&self) -> CreditLevel {
         let in_line = self.lines.values().flat_map(BTreeMap::values);
         let wanted = in_line.map(|session| self.waiters[session].bytes).sum();

@@ -176,7 +176,7 @@ impl Front {
             self.remove((session, seq));
             if self.take_room(session, *class, &request) {
                 *self.bursts.entry(burst).or_default() += 1;
-                self.backlogs.add(&envelope, now);
+                self.backlogs.add(&envelope);
                 let place = Place::AwaitingLeader;
                 let held = Held {
                     envelope,
@@ -250,7 +250,7 @@ impl Front {
     fn remove(&mut self, key @ (session, _): Key) -> Option<Held> {
         let held = self.held.remove(&key)?;
         self.express -= usize::from(held.is_express);
-        self.backlogs.remove(&held.envelope, held.since);
+        self.backlogs.remove(&held.envelope);
         let (class, request) = (held.class(), &held.request);
         self.classes[class as usize] = self.classes[class as usize].without(request);
         let own = self.sessions.get_mut(&(session, class)).expect("every held request is counted");

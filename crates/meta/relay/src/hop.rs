@@ -54,6 +54,8 @@ pub enum Hop {
     },
     /// Retired: no release that is served sends it.
     OldClients,
+    /// The sender's requests wait far longer for the receiver than for most leaders. From level 6.
+    Behind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@
 //!
 //! Only which requests share is needed for safety: any message may be lost, repeated or sent to the wrong server.
 
+mod accusers;
 mod back;
 mod backlogs;
 mod credit;
@@ -38,6 +39,7 @@ use shoal_proto::{NodeId, SessionId, ShardId, Term};
 use shoal_rpc::{Endpoint, Listener};
 use tokio_util::task::AbortOnDropHandle;
 
+pub use crate::accusers::ACCUSATION_PERIOD;
 pub use crate::backlogs::Backlog;
 use crate::driver::Driver;
 use crate::router::Emitted;
@@ -158,9 +160,15 @@ impl Relay {
         self.driver.turn(|router, _| router.commits_at_shards(most))
     }
 
-    /// While this server is behind its peers, sessions that ask for credit are sent to other relays.
-    pub fn set_behind(&self, is_behind: bool) {
-        self.driver.turn(|router, _| router.is_behind = is_behind);
+    /// Tells a server that it is behind. This needs level 6, and is to be repeated in each [`ACCUSATION_PERIOD`].
+    pub fn accuse(&self, server: NodeId) {
+        self.driver.turn(|router, now| router.accuse(now, server));
+    }
+
+    /// The share of the other relays that say that this server is behind. While most do, sessions whose data has yet
+    /// to come are sent to them.
+    pub fn accused_by(&self) -> f64 {
+        self.driver.turn(|router, now| router.accused_by(now))
     }
 
     /// How many sessions are connected.

@@ -1,163 +1,226 @@
-//! Decides when this server should take a shard from a slow leader, within a burst. No I/O, and no clock.
+//! Decides which work should leave a slow server, within a burst. No I/O, and no clock.
 //!
-//! The quick server decides, by the creates and commits of its own relay. They are a fair sample of every
-//! leader's progress, so it takes no probe and no report. It also knows best what it has to do already.
-//! Nothing here is needed for safety: the shard's group may refuse, and keeps the budget.
+//! Each server judges the leaders by how long its own relay's creates and commits wait for them, and *accuses*
+//! those that are far behind. A server that most of its peers accuse sheds its sessions, and grants bids. A server
+//! that accuses, and has room, bids for one shard. Nothing here is needed for safety.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_proto::{NodeId, ShardId, Time};
-use shoal_relay::Backlog;
+use shoal_raft::Wish;
+use shoal_relay::{ACCUSATION_PERIOD, Backlog};
 use shoal_shard::Thresholds;
 
-/// A leader is *behind* while its shards have over twice the median backlog, and all have worked at under this
-/// share of the median pace. A shard that is only hot, or waits for a lock, does not make it so.
-const SLOW_PACE: f64 = 2.0 / 3.0;
-/// While it keeps up with a burst, the time that it has been behind runs back at this rate. Between bursts that
-/// time is remembered.
-const FORGIVENESS: f64 = 0.5;
+/// A server that this share of its peers accuse bids for nothing.
+const DOUBT: f64 = 1.0 / 8.0;
+/// What is known of a long burst fades within about this long.
+const MEMORY: Duration = Duration::from_secs(4);
 /// A longer step between two looks was this server's own stall, and tells nothing of the others.
 const LONGEST_STEP: Duration = Duration::from_millis(100);
-/// After a bid has been granted, the next waits until the backlogs show what it has brought.
-const SETTLING: Duration = Duration::from_millis(500);
-/// Sessions are cheaper to move than a lead, so they go once their relay has been behind for this long.
-const SHEDDING_AFTER: Duration = Duration::from_millis(100);
+/// After a bid it bids for no other shard for so long, since the handover may be under way.
+const SETTLING: Duration = Duration::from_secs(1);
+/// For how many more bursts a winner keeps the lead, at each win of one shard in a row.
+const KEEPS_FOR: [u64; 4] = [0, 3, 12, 48];
+/// And for how long at most.
+const LONGEST_KEEPING: Duration = Duration::from_secs(4 * 3600);
+
+/// How one shard stands, as this server sees it.
+#[derive(Clone, Copy)]
+pub struct Sight {
+    pub shard: ShardId,
+    pub leader: NodeId,
+    /// Who should lead it by the managers' placement.
+    pub first: NodeId,
+    pub backlog: Backlog,
+    /// This server's replica could take over at once.
+    pub may_bid: bool,
+}
 
 pub struct Planner {
     me: NodeId,
     thresholds: Thresholds,
     looked: Time,
+    /// How many bursts have begun.
+    bursts: u64,
+    is_in_burst: bool,
+    accused_by: f64,
     shards: BTreeMap<ShardId, Progress>,
-    /// For how long each leader has been behind.
-    arrears: BTreeMap<NodeId, Duration>,
-    settled: Time,
-    is_behind: bool,
+    /// When each leader was last accused.
+    accused: BTreeMap<NodeId, Time>,
+    /// The shard that it has last bid for, and when.
+    bid: Option<(ShardId, Time)>,
+    win: Option<Win>,
 }
 
 /// Of one shard, in this burst and under this leader.
 #[derive(Clone, Copy)]
 struct Progress {
-    leader: NodeId,
-    backlog: Backlog,
-    answered: u64,
-    /// For how long requests have waited for it.
-    busy: Duration,
+    sight: Sight,
+    answered: f64,
+    /// For how many seconds any requests have waited for it, and the sum of all their waits.
+    busy: f64,
+    waited: f64,
 }
 
 impl Progress {
     /// In requests a second.
     fn pace(&self) -> f64 {
-        self.answered as f64 / self.busy.max(LONGEST_STEP).as_secs_f64()
+        self.answered / self.busy.max(LONGEST_STEP.as_secs_f64())
     }
+
+    /// The mean, in seconds. It counts those that still wait, so it shows a leader that has answered none.
+    fn wait(&self) -> f64 {
+        self.waited / (self.answered + self.waiting()).max(1.0)
+    }
+
+    fn waiting(&self) -> f64 {
+        self.sight.backlog.waiting as f64
+    }
+}
+
+/// The last shard that this server has taken.
+#[derive(Clone, Copy)]
+struct Win {
+    shard: ShardId,
+    at: Time,
+    /// How many wins of it came before in a row.
+    streak: usize,
+    /// It hands back after this burst.
+    last_burst: u64,
 }
 
 impl Planner {
     pub fn new(me: NodeId, thresholds: Thresholds) -> Self {
-        let (looked, shards, arrears, settled) = Default::default();
-        Self { me, thresholds, looked, shards, arrears, settled, is_behind: false }
+        let (looked, bursts, is_in_burst, accused_by, shards, accused, bid, win) =
+            Default::default();
+        Self { me, thresholds, looked, bursts, is_in_burst, accused_by, shards, accused, bid, win }
     }
 
-    /// Whether this server was itself behind at the last look, and for long enough that its sessions should leave.
-    pub fn is_behind(&self) -> bool {
-        self.is_behind
-    }
-
-    /// Takes in each shard's leader and backlog. Returns the shards that would be through sooner if this
-    /// server led one of them.
+    /// `accused_by` is the share of its peers that accuse this server. Returns the leaders to accuse now.
     pub fn look(
         &mut self,
         now: Time,
         is_in_burst: bool,
-        backlogs: &[(ShardId, NodeId, Backlog)],
-    ) -> Vec<ShardId> {
-        // By the next burst the spell may be over, so what is remembered is not enough by itself.
-        if !is_in_burst {
-            let most = self.thresholds.slow_after / 2;
-            self.arrears.values_mut().for_each(|it| *it = most.min(*it));
-        }
-        self.is_behind = false;
+        accused_by: f64,
+        sights: &[Sight],
+    ) -> Vec<NodeId> {
+        self.bursts += u64::from(is_in_burst && !self.is_in_burst);
+        (self.is_in_burst, self.accused_by) = (is_in_burst, accused_by);
         let step = (now - std::mem::replace(&mut self.looked, now)).min(LONGEST_STEP);
-        for &(shard, leader, backlog) in backlogs {
-            let fresh = Progress { leader, backlog, answered: 0, busy: Duration::ZERO };
-            let progress = self.shards.entry(shard).or_insert(fresh);
-            if progress.leader != leader && leader == self.me && is_in_burst {
-                self.settled = now + SETTLING;
-            }
-            if progress.leader != leader || !is_in_burst {
-                *progress = fresh;
-                continue;
-            }
-            progress.answered += backlog.ended - progress.backlog.ended;
-            if backlog.waiting > 0 || backlog.ended > progress.backlog.ended {
-                progress.busy += step;
-            }
-            progress.backlog = backlog;
+        sights.iter().for_each(|&sight| self.note(step, sight));
+        let mut laggards = self.laggards();
+        if let Some(shard) = self.choose(&laggards) {
+            self.bid = Some((shard, now));
         }
-        let working = Vec::from_iter(self.shards.iter().filter(|(_, it)| !it.busy.is_zero()));
-        if working.iter().all(|(_, it)| it.backlog.waiting == 0) {
-            return Vec::new();
-        }
-        let usual_waiting = median(working.iter().map(|(_, it)| it.backlog.waiting));
-        let usual_pace = median(working.iter().map(|(_, it)| it.pace()));
-        let mut servers = BTreeMap::<NodeId, Server>::new();
-        for (_, progress) in &working {
-            servers.entry(progress.leader).or_default().add(progress);
-        }
-        let own = servers.get(&self.me).copied().unwrap_or_default();
-        let (margin, slow_after) = (self.thresholds.burst_requests / 2, self.thresholds.slow_after);
-        let mut wanted = Vec::new();
-        for (&id, server) in &servers {
-            let is_behind = server.waiting > server.shards * (2 * usual_waiting + margin)
-                && server.best_pace < SLOW_PACE * usual_pace;
-            let arrears = self.arrears.entry(id).or_default();
-            *arrears = match is_behind {
-                true => (*arrears + step).min(slow_after),
-                false => arrears.saturating_sub(step.mul_f64(FORGIVENESS)),
-            };
-            self.is_behind |= id == self.me && is_behind && *arrears >= SHEDDING_AFTER;
-            if is_behind && *arrears == slow_after && id != self.me {
-                wanted.extend(working.iter().filter(|(_, it)| it.leader == id));
-            }
-        }
-        // This server is taken to be no quicker than it has been, however many shards share that pace.
-        let own_pace = if own.shards > 0 { own.pace } else { usual_pace };
-        let is_fit = now >= self.settled
-            && self.arrears.get(&self.me).is_none_or(|it| *it <= slow_after / 2)
-            && (own.shards == 0 || own.best_pace >= SLOW_PACE * usual_pace);
-        wanted.retain(|(_, it): &(&ShardId, &Progress)| {
-            let Server { waiting, pace, .. } = servers[&it.leader];
-            let here = (own.waiting + it.backlog.waiting) as f64 / own_pace;
-            is_fit && self.thresholds.handover_time.as_secs_f64() + here < waiting as f64 / pace
+        laggards
+            .retain(|it| self.accused.get(it).is_none_or(|&last| now >= last + ACCUSATION_PERIOD));
+        laggards.iter().for_each(|&it| _ = self.accused.insert(it, now));
+        laggards
+    }
+
+    /// What this server's replica should do, by the last look.
+    pub fn wish(&self, shard: ShardId) -> Wish {
+        let is_led = self.shards.get(&shard).is_some_and(|it| it.sight.leader == self.me);
+        let is_kept = self.win.is_some_and(|win| {
+            win.shard == shard
+                && self.bursts < win.last_burst
+                && self.looked < win.at + LONGEST_KEEPING
         });
-        wanted.into_iter().map(|(shard, _)| *shard).collect()
+        match is_led {
+            true if self.accused_by > self.thresholds.behind_share => Wish::Follow,
+            // To hand back in a burst would stall the shard.
+            true if self.is_in_burst || is_kept => Wish::Lead,
+            false
+                if self
+                    .bid
+                    .is_some_and(|it| it.0 == shard && self.looked < it.1 + ACCUSATION_PERIOD) =>
+            {
+                Wish::Lead
+            }
+            _ => Wish::AsPlaced,
+        }
     }
-}
 
-/// The sums over the working shards that one server leads.
-#[derive(Clone, Copy, Default)]
-struct Server {
-    shards: usize,
-    waiting: usize,
-    pace: f64,
-    /// That of its quickest shard.
-    best_pace: f64,
-}
-
-impl Server {
-    fn add(&mut self, progress: &Progress) {
-        self.shards += 1;
-        self.waiting += progress.backlog.waiting;
-        self.pace += progress.pace();
-        self.best_pace = self.best_pace.max(progress.pace());
+    fn note(&mut self, step: Duration, sight: Sight) {
+        let Sight { shard, leader, backlog, .. } = sight;
+        let fresh = Progress { sight, answered: 0.0, busy: 0.0, waited: 0.0 };
+        let progress = self.shards.entry(shard).or_insert(fresh);
+        if progress.sight.leader != leader || !self.is_in_burst {
+            *progress = fresh;
+            if leader == self.me && self.bid.take_if(|it| it.0 == shard).is_some() {
+                let relapse =
+                    self.win.filter(|it| it.shard == shard && self.bursts <= it.last_burst + 1);
+                let streak = relapse.map_or(0, |it| (it.streak + 1).min(KEEPS_FOR.len() - 1));
+                let last_burst = self.bursts + KEEPS_FOR[streak];
+                self.win = Some(Win { shard, at: self.looked, streak, last_burst });
+            }
+            return;
+        }
+        let (left, step) = (1.0 - step.div_duration_f64(MEMORY), step.as_secs_f64());
+        let answered = backlog.ended - progress.sight.backlog.ended;
+        let is_busy = backlog.waiting > 0 || answered > 0;
+        *progress = Progress {
+            sight,
+            answered: left * progress.answered + answered as f64,
+            busy: left * progress.busy + if is_busy { step } else { 0.0 },
+            waited: left * progress.waited + step * backlog.waiting as f64,
+        };
     }
-}
 
-/// Of at least one value.
-fn median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> T {
-    let mut values = Vec::from_iter(values);
-    values.sort_unstable_by(|a, b| a.partial_cmp(b).expect("a pace is a number"));
-    values[values.len() / 2]
+    fn working(&self) -> impl Iterator<Item = &Progress> {
+        self.shards.values().filter(|it| it.busy > 0.0)
+    }
+
+    fn usual(&self, measure: fn(&Progress) -> f64) -> f64 {
+        let mut values = Vec::from_iter(self.working().map(measure));
+        values.sort_unstable_by(f64::total_cmp);
+        values.get(values.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// The other leaders that are late with each of their shards. So a shard that is hot, or waits for a lock, makes none.
+    fn laggards(&self) -> Vec<NodeId> {
+        let Thresholds { slow_factor, wait_margin, .. } = self.thresholds;
+        let wait = slow_factor * self.usual(Progress::wait) + wait_margin.as_secs_f64();
+        let pace = self.usual(Progress::pace) / slow_factor;
+        let mut leaders = BTreeMap::new();
+        for it in self.working().filter(|it| it.sight.leader != self.me) {
+            let do_many_wait = 2 * it.sight.backlog.waiting >= self.thresholds.burst_requests;
+            *leaders.entry(it.sight.leader).or_insert(true) &=
+                do_many_wait && it.wait() > wait && it.pace() < pace;
+        }
+        leaders.into_iter().filter_map(|(leader, is_behind)| is_behind.then_some(leader)).collect()
+    }
+
+    /// The laggards' shard that this server should bid for. It bids only while it leads just what the placement
+    /// gives it. So it never has two shards more, and takes none while it is without its own for having been slow.
+    fn choose(&self, laggards: &[NodeId]) -> Option<ShardId> {
+        let is_as_placed =
+            |it: &Progress| (it.sight.leader == self.me) == (it.sight.first == self.me);
+        if laggards.is_empty()
+            || self.accused_by >= DOUBT
+            || !self.shards.values().all(is_as_placed)
+        {
+            return None;
+        }
+        let sum = |leader, measure: fn(&Progress) -> f64| -> f64 {
+            self.working().filter(|it| it.sight.leader == leader).map(measure).sum()
+        };
+        // This server is taken to be no quicker than it has been, however many shards share that pace.
+        let own_pace = sum(self.me, Progress::pace).max(self.usual(Progress::pace));
+        let pending = self.bid.filter(|it| self.looked < it.1 + SETTLING);
+        let gains = |it: &&Progress| {
+            let Sight { shard, leader, may_bid, .. } = it.sight;
+            let here = (sum(self.me, Progress::waiting) + it.waiting()) / own_pace;
+            let there = || sum(leader, Progress::waiting) / sum(leader, Progress::pace);
+            may_bid
+                && laggards.contains(&leader)
+                && pending.is_none_or(|it| it.0 == shard)
+                && self.thresholds.handover_time.as_secs_f64() + here < there()
+        };
+        let slowest = self.working().filter(gains).max_by(|a, b| a.wait().total_cmp(&b.wait()));
+        slowest.map(|it| it.sight.shard)
+    }
 }
 
 #[cfg(test)]
@@ -165,91 +228,114 @@ mod tests {
     use super::*;
 
     const STEP: Duration = Duration::from_millis(25);
+    /// A shard, how many requests it gets, and how many it answers in a step unless server 0 has taken it.
+    type Load = (u16, usize, usize);
+    const SLOW: [Load; 2] = [(2, 400, 4), (3, 400, 5)];
 
-    /// Eight servers lead two shards each, and server 0 plans.
+    /// Eight servers lead two shards each. Server 0 plans, and each of its bids is granted after 300 ms.
     struct Site {
         planner: Planner,
         now: Time,
-        backlogs: Vec<(ShardId, NodeId, Backlog)>,
-        has_shed: bool,
+        sights: Vec<Sight>,
+        accused_by: f64,
     }
+
+    /// The millisecond of the first accusation, who was accused, and which shards server 0 bid for.
+    type Outcome = (Option<u128>, Vec<u32>, Vec<u16>);
 
     impl Site {
         fn new() -> Self {
-            let shard = |id: u16| (ShardId(id), NodeId(u32::from(id / 2)), Backlog::default());
+            let sight = |id: u16| {
+                let (first, backlog) = (NodeId(u32::from(id / 2)), Backlog::default());
+                Sight { shard: ShardId(id), leader: first, first, backlog, may_bid: true }
+            };
             let planner = Planner::new(NodeId(0), Thresholds::SHIPPED);
-            Self {
-                planner,
-                now: Time::default(),
-                backlogs: (0..16).map(shard).collect(),
-                has_shed: false,
-            }
+            let sights = (0..16).map(sight).collect();
+            Self { planner, now: Time::default(), sights, accused_by: 0.0 }
         }
 
-        /// Each shard gets 400 requests and answers 20 in a step, but for those in `odd`, with their
-        /// own two numbers. Returns the millisecond of the first bid, and the shards that it is for.
-        fn burst(&mut self, odd: &[(u16, usize, usize)]) -> Option<(u128, Vec<u16>)> {
-            let of = |shard: ShardId| {
-                odd.iter().find(|it| it.0 == shard.0).map_or((400, 20), |it| (it.1, it.2))
+        /// Each shard gets 400 requests and answers 20 in a step, but for the `odd` ones. A lull follows.
+        fn burst(&mut self, odd: &[Load]) -> Outcome {
+            let load = |it: &Sight| {
+                let is_odd = |load: &&Load| load.0 == it.shard.0 && it.leader == it.first;
+                odd.iter().find(is_odd).map_or((400, 20), |it| (it.1, it.2))
             };
-            self.now = self.now + Duration::from_secs(1800);
-            self.planner.look(self.now, false, &self.backlogs);
-            self.backlogs.iter_mut().for_each(|(shard, _, it)| it.waiting = of(*shard).0);
+            self.sights.iter_mut().for_each(|it| it.backlog.waiting = load(it).0);
             let (began, mut first) = (self.now, None);
+            let (mut accused, mut bids) = (Vec::new(), BTreeMap::new());
             for _ in 0..400 {
                 self.now = self.now + STEP;
-                for (shard, _, backlog) in &mut self.backlogs {
-                    let answered = backlog.waiting.min(of(*shard).1);
-                    backlog.waiting -= answered;
-                    backlog.ended += answered as u64;
+                for it in &mut self.sights {
+                    let answered = it.backlog.waiting.min(load(it).1);
+                    it.backlog.waiting -= answered;
+                    it.backlog.ended += answered as u64;
+                    if it.leader != NodeId(0) && self.planner.wish(it.shard) == Wish::Lead {
+                        bids.entry(it.shard.0).or_insert(self.now);
+                    }
+                    if bids.get(&it.shard.0).is_some_and(|&made| self.now >= made + 12 * STEP) {
+                        it.leader = NodeId(0);
+                    }
                 }
-                let wanted = self.planner.look(self.now, true, &self.backlogs);
-                self.has_shed |= self.planner.is_behind();
-                if !wanted.is_empty() && first.is_none() {
-                    let shards = wanted.into_iter().map(|it| it.0).collect();
-                    first = Some(((self.now - began).as_millis(), shards));
+                for server in self.planner.look(self.now, true, self.accused_by, &self.sights) {
+                    first.get_or_insert((self.now - began).as_millis());
+                    accused.extend(Some(server.0).filter(|it| !accused.contains(it)));
                 }
             }
-            first
+            self.now = self.now + Duration::from_secs(60);
+            self.planner.look(self.now, false, 0.0, &self.sights);
+            let is_given_back = |it: &&mut Sight| self.planner.wish(it.shard) != Wish::Lead;
+            self.sights.iter_mut().filter(is_given_back).for_each(|it| it.leader = it.first);
+            self.planner.look(self.now, false, 0.0, &self.sights);
+            (first, accused, bids.into_keys().collect())
         }
     }
 
-    const SLOW: [(u16, usize, usize); 2] = [(2, 400, 4), (3, 400, 5)];
-
     #[test]
-    fn a_slow_leaders_shards_are_wanted_within_the_burst_and_sooner_in_the_next() {
-        let mut site = Site::new();
-        assert_eq!(site.burst(&SLOW), Some((975, vec![2, 3])));
-        assert_eq!(site.burst(&SLOW), Some((775, vec![2, 3])));
-        (0..4).for_each(|_| assert_eq!(site.burst(&[]), None));
-        assert_eq!(site.burst(&SLOW), Some((975, vec![2, 3])));
+    fn slow_leaders_are_accused_within_the_burst_and_one_shard_is_taken() {
+        let outcome = Site::new().burst(&[SLOW, [(4, 400, 6), (5, 400, 6)]].concat());
+        assert_eq!(outcome, (Some(575), vec![1, 2], vec![2]));
     }
 
     #[test]
-    fn nothing_moves_for_hot_shards_nor_one_that_waits_for_a_lock_nor_a_small_difference() {
+    fn a_winner_hands_back_after_the_burst_unless_it_has_won_the_same_shard_in_the_last() {
+        let (mut site, loads): (_, [&[Load]; _]) =
+            (Site::new(), [&SLOW, &[], &SLOW, &SLOW, &[], &[], &[]]);
+        let is_kept = loads.map(|odd| {
+            site.burst(odd);
+            site.sights[2].leader == NodeId(0)
+        });
+        assert_eq!(is_kept, [false, false, false, true, true, true, false]);
+    }
+
+    #[test]
+    fn nobody_is_accused_for_hot_shards_nor_one_that_waits_for_a_lock_nor_a_small_difference() {
         let loads: [&[_]; 3] =
             [&[(2, 4000, 20), (3, 4000, 20)], &[(2, 400, 0)], &[(2, 400, 14), (3, 400, 14)]];
         for odd in loads {
             let mut site = Site::new();
-            (0..20).for_each(|_| assert_eq!(site.burst(odd), None, "{odd:?}"));
+            (0..20).for_each(|_| assert_eq!(site.burst(odd), Outcome::default(), "{odd:?}"));
         }
     }
 
     #[test]
-    fn sessions_leave_only_a_server_that_is_slow_itself_and_not_one_that_is_hot() {
-        let (own, hot) = ([(0, 400, 8), (1, 400, 8)], [(0, 4000, 20), (1, 4000, 20)]);
-        let has_shed = |odd: [_; 2]| {
+    fn a_server_takes_nothing_if_it_has_more_left_or_is_accused_or_has_lost_a_lead() {
+        let bids = |prepare: fn(&mut Site), own: &[Load]| {
             let mut site = Site::new();
-            site.burst(&odd);
-            site.has_shed
+            prepare(&mut site);
+            site.burst(&[&SLOW, own].concat()).2
         };
-        assert_eq!([own, hot, SLOW].map(has_shed), [true, false, false]);
+        assert_eq!(bids(|_| (), &[(0, 4000, 20), (1, 4000, 20)]), [0_u16; 0]);
+        assert_eq!(bids(|site| site.accused_by = 0.5, &[]), [0_u16; 0]);
+        assert_eq!(bids(|site| site.sights[0].leader = NodeId(7), &[]), [0_u16; 0]);
     }
 
     #[test]
-    fn a_server_that_is_slow_itself_or_has_more_left_wants_nothing() {
-        for own in [[(0, 400, 8), (1, 400, 8)], [(0, 4000, 20), (1, 4000, 20)]] {
-            assert_eq!(Site::new().burst(&[SLOW, own].concat()), None, "{own:?}");
-        }
+    fn a_leader_grants_bids_only_while_it_is_behind_and_hands_nothing_back_in_a_burst() {
+        let Site { mut planner, now, sights, .. } = Site::new();
+        let wishes = [(false, 0.0), (true, 0.5), (true, 0.6)].map(|(is_in_burst, accused_by)| {
+            planner.look(now, is_in_burst, accused_by, &sights);
+            planner.wish(ShardId(0))
+        });
+        assert_eq!(wishes, [Wish::AsPlaced, Wish::Lead, Wish::Follow]);
     }
 }

@@ -1,20 +1,20 @@
-//! Watches the relay's creates and commits, and tells the replicas what follows from them.
+//! Watches the relay's creates and commits, and carries out what the planner makes of them.
 
 use std::time::Duration;
 
+use shoal_proto::ShardId;
 use shoal_proto::level::Level;
-use shoal_raft::{Crowd, Replicas};
+use shoal_raft::{Crowd, Replicas, Wish};
 use shoal_session::Gossip;
 use shoal_shard::{Shard, Thresholds};
 use tokio::time::sleep;
 
 use crate::burst::Burst;
-use crate::host::{Host, group_of};
-use crate::planner::Planner;
+use crate::host::{Host, group_of, shard_of};
+use crate::planner::{Planner, Sight};
 
 const IDLE_PERIOD: Duration = Duration::from_millis(100);
 const BURST_PERIOD: Duration = Duration::from_millis(25);
-const BID_TURN: Duration = Duration::from_millis(100);
 
 /// Runs until it is dropped.
 pub async fn watch(
@@ -34,15 +34,19 @@ pub async fn watch(
         disk.set_in_burst(is_in_burst);
         let crowd = host.relay.largest_crowd();
         replicas.gather(crowd.and_then(|(job, sessions)| Crowd::of(job, sessions)));
-        let wanted = planner.look(now, is_in_burst, &backlogs);
-        host.relay.set_behind(planner.is_behind());
-        if !wanted.is_empty() && gossip.map().is_some_and(|map| map.has_level(Level::SIX)) {
-            let statuses = replicas.statuses();
-            let may_bid = |group: &_| statuses.iter().any(|it| it.group == *group && it.may_bid);
-            let groups = Vec::from_iter(wanted.into_iter().map(group_of).filter(may_bid));
-            // One at a time, and each in turn: a leader refuses a follower that it does not feed.
-            let turn = (now.0.as_millis() / BID_TURN.as_millis()) as usize;
-            turn.checked_rem(groups.len()).into_iter().for_each(|it| replicas.bid(groups[it]));
+        if let Some(map) = gossip.map().filter(|map| map.has_level(Level::SIX)) {
+            let statuses = if is_in_burst { replicas.statuses() } else { Vec::new() };
+            let sight = |&(shard, leader, backlog): &(ShardId, _, _)| {
+                let first = *map.shards.get(usize::from(shard.0))?.first()?;
+                let may_bid = statuses.iter().any(|it| it.group == group_of(shard) && it.may_bid);
+                Some(Sight { shard, leader, first, backlog, may_bid })
+            };
+            let sights = Vec::from_iter(backlogs.iter().filter_map(sight));
+            let laggards = planner.look(now, is_in_burst, host.relay.accused_by(), &sights);
+            laggards.into_iter().for_each(|server| host.relay.accuse(server));
+            let stays = map.nodes.get(&host.me).is_some_and(|node| node.stays());
+            replicas
+                .wish(|group| if stays { planner.wish(shard_of(group)) } else { Wish::AsPlaced });
         }
         sleep(if is_in_burst { BURST_PERIOD } else { IDLE_PERIOD }).await;
     }

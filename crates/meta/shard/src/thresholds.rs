@@ -38,9 +38,12 @@ pub struct Thresholds {
     pub lone_askers: usize,
     /// So many creates and commits that wait at one server are a burst.
     pub burst_requests: usize,
-    /// A leader that has been behind its peers for so long is slow. Among even servers, one may be
-    /// for half a second.
-    pub slow_after: Duration,
+    /// A shard is late if it works at the median pace divided by this, and requests wait for it so many times as long
+    /// as for the median shard, and the margin longer.
+    pub slow_factor: f64,
+    pub wait_margin: Duration,
+    /// A leader grants bids if over this share of its peers find its shards late.
+    pub behind_share: f64,
     /// What a handover in mid-burst is taken to cost the shard.
     pub handover_time: Duration,
 }
@@ -60,7 +63,9 @@ impl Thresholds {
         credit_window_bytes: 8 * shoal_proto::flow::CREDIT_QUANTUM,
         lone_askers: 8,
         burst_requests: 32,
-        slow_after: Duration::from_millis(700),
+        slow_factor: 1.5,
+        wait_margin: Duration::from_millis(100),
+        behind_share: 0.5,
         handover_time: Duration::from_millis(200),
     };
 

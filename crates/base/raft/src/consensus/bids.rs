@@ -1,9 +1,7 @@
-//! A follower whose server finds the leader slow *bids* for the lead.
+//! A follower that wishes to lead *bids*, and a leader that wishes to follow grants that.
 //!
 //! A bid starts the same handover as a placement or a standing down does. It picks the moment at which that is
 //! quickest: when the bidder has every committed entry, and has applied them while the leader still served.
-//! The winner hands back after the surge, since the next may find another server slow. Only if the same
-//! leader is slow in the very next surge too, does the winner keep the lead for some more.
 //!
 //! Invariant: a leader sends [`Body::Yield`] only after it has left office for the rest of its term. So the
 //! election that follows may override promises, since no lease rests on them any more.
@@ -21,49 +19,38 @@ use crate::message::Body;
 /// grace periods of deleted files afresh, so without such a term none would be reaped.
 const BUDGET: u32 = 8;
 const TENURE: Duration = scale(READER_GRACE, 4, 3);
-/// For how many more surges a winner keeps the lead, at each win in a row.
-const KEEPS_FOR: [u32; 4] = [0, 3, 12, 48];
-/// And for how long at most.
-const LONGEST_KEEPING: Duration = Duration::from_secs(4 * 3600);
-/// A wish for the lead that is not repeated lapses after this long.
-const WISH: Duration = scale(timing::HEARTBEAT, 2, 1);
+/// How soon a bid is repeated.
+const REPEAT: Duration = scale(timing::HEARTBEAT, 1, 4);
+
+/// What a replica's server would have it do, for the sake of speed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Wish {
+    /// The placement's first leads.
+    #[default]
+    AsPlaced,
+    /// A follower bids. A leader does not hand back to the placement's first.
+    Lead,
+    /// A leader grants bids.
+    Follow,
+}
 
 #[derive(Default)]
 pub struct Bidding {
+    pub wish: Wish,
     /// At the last heartbeat it had every committed entry.
     pub is_fed: bool,
-    /// Until then it applies without delay.
-    wished_until: Time,
-    /// A bid is to be sent as soon as it has applied all.
-    is_due: bool,
+    next_bid: Time,
     /// A leader that has left office for it, and where that one's log ends.
     yielded: Option<(NodeId, Position)>,
-    /// Its last win, unless the managers have changed the placement since.
-    pub win: Option<Win>,
     /// As leader, it has granted a bid in this term.
     granted_in: Option<u64>,
     /// The present term, when it began, and how many have since the last [`TENURE`].
     terms: (u64, Time, u32),
-    is_in_surge: bool,
-}
-
-#[derive(Clone, Copy)]
-pub struct Win {
-    term: u64,
-    at: Time,
-    /// How many wins came before it in a row.
-    streak: usize,
-    /// How many surges have begun since, while it led and while it did not.
-    led: u32,
-    followed: u32,
 }
 
 impl Consensus {
-    /// Its server would be through a burst sooner if it led. This is to be repeated while it holds.
-    pub fn bid(&mut self, now: Time) {
-        if self.may_bid(now) {
-            (self.bidding.wished_until, self.bidding.is_due) = (now + WISH, true);
-        }
+    pub fn wish(&mut self, wish: Wish) {
+        self.bidding.wish = wish;
     }
 
     pub(super) fn may_bid(&self, now: Time) -> bool {
@@ -76,21 +63,16 @@ impl Consensus {
             && !self.disk.is_short_of_space()
     }
 
-    pub(super) fn wishes_to_lead(&self, now: Time) -> bool {
-        now < self.bidding.wished_until
-    }
-
-    /// Whether it leads by a bid, and should not yet hand back to the placement's first.
-    pub(super) fn keeps_lead(&self, now: Time) -> bool {
-        self.bidding.win.is_some_and(|win| {
-            self.leadership.as_ref().is_some_and(|it| it.term == win.term)
-                && (win.led < KEEPS_FOR[win.streak] || self.bidding.is_in_surge)
-                && now < win.at + LONGEST_KEEPING
-        })
+    pub(super) fn wishes_to_lead(&self) -> bool {
+        self.bidding.wish == Wish::Lead
     }
 
     pub(super) fn tick_bidding(&mut self, now: Time) {
-        self.count_terms_and_surges(now);
+        let (known, since, changes) = self.bidding.terms;
+        if self.raft.term != known {
+            let changes = if now >= since + TENURE { 1 } else { changes + 1 };
+            self.bidding.terms = (self.raft.term, now, changes);
+        }
         let (term, log) = (self.raft.term, &self.raft.raft_log);
         let is_ready = self.applied.position.index >= log.committed.min(log.persisted);
         if let Some((leader, last)) = self.bidding.yielded
@@ -101,23 +83,12 @@ impl Consensus {
             self.step(now, leader, message(MessageType::MsgTimeoutNow, term));
         } else if let Some(leader) = self.leader().filter(|it| *it != self.me)
             && is_ready
-            && self.wishes_to_lead(now)
-            && std::mem::take(&mut self.bidding.is_due)
+            && self.wishes_to_lead()
+            && now >= self.bidding.next_bid
+            && self.may_bid(now)
         {
+            self.bidding.next_bid = now + REPEAT;
             self.outbox.send(leader, Body::Bid { term });
-        }
-    }
-
-    fn count_terms_and_surges(&mut self, now: Time) {
-        let (bidding, term) = (&mut self.bidding, self.raft.term);
-        let (known, since, changes) = bidding.terms;
-        if term != known {
-            bidding.terms = (term, now, if now >= since + TENURE { 1 } else { changes + 1 });
-        }
-        let is_in_surge = self.disk.is_in_surge();
-        let has_begun = !std::mem::replace(&mut bidding.is_in_surge, is_in_surge) && is_in_surge;
-        if let Some(win) = bidding.win.as_mut().filter(|_| has_begun) {
-            *(if win.term == term { &mut win.led } else { &mut win.followed }) += 1;
         }
     }
 
@@ -130,6 +101,7 @@ impl Consensus {
             it.caught_up_since.is_some() && !it.is_stood_down && !it.is_short_of_space
         });
         if is_fit
+            && self.bidding.wish == Wish::Follow
             && self.is_confirmed(now)
             && self.applied.membership.voters.contains(&from)
             && self.matched(from) >= self.raft.raft_log.committed
@@ -152,16 +124,9 @@ impl Consensus {
         }
     }
 
-    pub(super) fn handle_yield(&mut self, now: Time, from: NodeId, last: Position) {
-        let (bidding, term) = (&mut self.bidding, last.term.saturating_add(1));
-        // The leader's own word to take over may have come first.
-        if (last.term..=term).contains(&self.raft.term)
-            && bidding.win.is_none_or(|it| it.term < term)
-        {
-            let relapse = bidding.win.filter(|it| it.followed <= 1);
-            let streak = relapse.map_or(0, |it| (it.streak + 1).min(KEEPS_FOR.len() - 1));
-            bidding.win = Some(Win { term, at: now, streak, led: 0, followed: 0 });
-            bidding.yielded = Some((from, last));
+    pub(super) fn handle_yield(&mut self, from: NodeId, last: Position) {
+        if last.term == self.raft.term {
+            self.bidding.yielded = Some((from, last));
         }
     }
 }

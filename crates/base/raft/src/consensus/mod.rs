@@ -41,6 +41,7 @@ use shoal_proto::{NodeId, Term, Time, codec};
 use shoal_state_machine::{LEADER_TURN, Store};
 
 use self::bids::Bidding;
+pub use self::bids::Wish;
 use self::catch_up::{Horizon, TAKE_SNAPSHOT};
 use self::consistency::Consistency;
 use self::lag::Lag;
@@ -231,7 +232,6 @@ impl Consensus {
     pub fn place(&mut self, placement: Placement) {
         self.placement = Some(placement);
         self.next_question = Time::default();
-        self.bidding.win = None;
     }
 
     pub fn store(&mut self) -> &mut dyn Store {
@@ -281,7 +281,7 @@ impl Consensus {
             Body::Digest(position, digest) => self.handle_digest(from, position, digest),
             Body::Resignation(resignation) => self.handle_resignation(now, from, resignation),
             Body::Bid { term } => self.handle_bid(now, from, term),
-            Body::Yield(last) => self.handle_yield(now, from, last),
+            Body::Yield(last) => self.handle_yield(from, last),
             Body::Echo(echo) => self.handle_echo(now, from, echo),
             Body::Raft(raft) => self.handle_raft(now, from, raft),
             Body::Piece(piece) => self.handle_piece(now, from, piece),
@@ -584,7 +584,7 @@ impl Consensus {
             leader: self.leader(),
             is_leading: self.is_confirmed(now),
             may_bid: self.may_bid(now),
-            keeps_lead: self.keeps_lead(now),
+            keeps_lead: self.leadership.is_some() && self.wishes_to_lead(),
             membership: self.applied.membership.clone(),
             caught_up: self.caught_up(),
             differing: self.differing(),

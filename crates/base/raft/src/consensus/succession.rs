@@ -95,7 +95,7 @@ impl Consensus {
             // A mistaken vouch has undone a move. A change that changes nothing outdates it.
             Some(Step::Change(Change::Promote(self.me)))
         } else {
-            let stays = leadership.is_sending_snapshot(now) || self.keeps_lead(now);
+            let stays = leadership.is_sending_snapshot(now) || self.wishes_to_lead();
             let steady = leadership.followers_where(|follower| {
                 !stays
                     && follower.excuse.is_none()

@@ -69,7 +69,7 @@ impl Yielding {
 impl Consensus {
     pub(super) fn tick_yielding(&mut self, now: Time) {
         let is_needed = self.leadership.is_some()
-            || self.wishes_to_lead(now)
+            || self.wishes_to_lead()
             || !self.is_whole()
             || !self.questions.is_empty();
         self.yielding.is_on = !is_needed

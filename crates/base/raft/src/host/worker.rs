@@ -18,7 +18,7 @@ use shoal_state_machine::{Aside, Machine};
 use super::{Owner, Platform};
 use crate::heartbeat_repeater::HeartbeatRepeater;
 use crate::inputs::{Inputs, Queue};
-use crate::{Crowd, GroupId, Message, Placement, Replica, Setup, Status, Vouch};
+use crate::{Crowd, GroupId, Message, Placement, Replica, Setup, Status, Vouch, Wish};
 
 /// A turn takes no more inputs after this long, so that no load can delay a heartbeat.
 const TURN: Duration = Duration::from_millis(2);
@@ -39,7 +39,7 @@ pub struct Mailbox {
     pub hearsay: Option<Membership>,
     pub vouch: Option<Vouch>,
     pub is_stood_down: bool,
-    pub is_bidding: bool,
+    pub wish: Wish,
     pub is_stopped: bool,
     pub status: Option<Status>,
     pub heartbeat_repeater: HeartbeatRepeater,
@@ -231,9 +231,7 @@ impl<M: Machine> Worker<M> {
         if std::mem::take(&mut mailbox.is_stood_down) {
             replica.stand_down();
         }
-        if std::mem::take(&mut mailbox.is_bidding) {
-            replica.bid(self.platform.env().now());
-        }
+        replica.wish(mailbox.wish);
         drop(mailbox);
 
         // Only now, when nothing more can arrive for this turn, may the clock be read.

@@ -1,30 +1,34 @@
 //! A follower asks for the lead of a slow leader.
 
+use shoal_raft::Wish::{AsPlaced, Follow, Lead};
+
 use crate::cluster::Cluster;
 
 fn leader(cluster: &Cluster) -> Option<usize> {
     cluster.leader().map(|(node, _)| node)
 }
 
-/// Runs a surge of 4 s and a lull of as long. In the surge `bidder` wants the lead. Returns who leads after each.
-fn surge(cluster: &mut Cluster, bidder: Option<usize>) -> [Option<usize>; 2] {
-    [true, false].map(|is_on| {
-        cluster.is_in_surge = if is_on { |_| true } else { |_| false };
-        for _ in 0..160 {
-            bidder.into_iter().filter(|_| is_on).for_each(|node| cluster.bid(node));
-            cluster.run(25);
-        }
-        assert_eq!(cluster.breach, None);
-        leader(cluster)
-    })
+/// Has the leader grant bids, and these others make them.
+fn bid(cluster: &mut Cluster, bidders: &[usize]) {
+    let leader = leader(cluster);
+    for node in 0..cluster.nodes.len() {
+        let is_bidder = bidders.contains(&node) && Some(node) != leader;
+        cluster.wish(node, if is_bidder { Lead } else { Follow });
+    }
 }
 
 #[test]
-fn a_winner_hands_back_after_the_surge_unless_the_same_leader_was_slow_in_the_last() {
+fn a_lead_moves_only_if_both_wish_that_and_goes_back_once_the_winner_does_not() {
     let mut cluster = Cluster::found(1, 3, &[0, 1, 2]);
-    let bidders = [Some(1), None, Some(1), Some(1), None, None, None];
-    let leaders = bidders.map(|bidder| surge(&mut cluster, bidder).map(Option::unwrap));
-    assert_eq!(leaders, [[1, 0], [0, 0], [1, 0], [1, 1], [1, 1], [1, 1], [1, 0]]);
+    let wishes =
+        [[AsPlaced, Lead], [Follow, AsPlaced], [Follow, Lead], [AsPlaced, Lead], [AsPlaced; 2]];
+    let leaders = wishes.map(|wishes| {
+        (0..2).for_each(|node| cluster.wish(node, wishes[node]));
+        cluster.run(8000);
+        assert_eq!(cluster.breach, None);
+        leader(&cluster).unwrap()
+    });
+    assert_eq!(leaders, [0, 0, 1, 1, 0]);
 }
 
 #[test]
@@ -32,7 +36,7 @@ fn members_that_bid_without_end_still_leave_a_leader_its_grace_periods() {
     let mut cluster = Cluster::found(1, 3, &[0, 1, 2]);
     let mut terms_after = |seconds: u32| {
         for _ in 0..seconds * 10 {
-            (0..3).for_each(|node| cluster.bid(node));
+            bid(&mut cluster, &[0, 1, 2]);
             cluster.run(100);
         }
         assert_eq!(cluster.breach, None);
@@ -61,7 +65,7 @@ fn no_read_is_stale_and_no_lease_outlives_its_wait_when_bids_meet_faults() {
                     cluster.cuts.clear();
                     cluster.nodes.iter_mut().for_each(|it| it.is_paused = false);
                 }
-                _ => cluster.bid(node),
+                _ => bid(&mut cluster, &[node]),
             }
             cluster.run(100);
         }

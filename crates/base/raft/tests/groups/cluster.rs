@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use shoal_proto::{Membership, NodeId, Position, Term, Time, Timestamp, codec};
 use shoal_raft::memory::MemoryDisk;
-use shoal_raft::{GroupId, Limits, Placement, Replica, Setup, Status, Vouch, Witness};
+use shoal_raft::{GroupId, Limits, Placement, Replica, Setup, Status, Vouch, Wish, Witness};
 
 use crate::ledger::{self, Input, Ledger, Output};
 
@@ -186,9 +186,8 @@ impl Cluster {
         }
     }
 
-    pub fn bid(&mut self, node: usize) {
-        let now = self.clock(node);
-        self.nodes[node].replica.iter_mut().for_each(|it| it.bid(now));
+    pub fn wish(&mut self, node: usize, wish: Wish) {
+        self.nodes[node].replica.iter_mut().for_each(|it| it.wish(wish));
     }
 
     pub fn is_up(&self, node: usize) -> bool {

@@ -348,8 +348,9 @@ async fn a_crowds_data_leaves_a_relay_that_is_behind_and_its_sessions_return_in_
     let (mut world, sessions, creates) = checkpoint().await;
     creates.iter().for_each(|create| world.reply(create, Ok(Answer::Done)));
     let away = || sessions.iter().filter(|it| it.relay() != Some(NodeId(0))).count();
-    for (is_behind, writers, expected) in [(false, 0..5, 0), (true, 5..10, 5)] {
-        world.relays[0].set_behind(is_behind);
+    for (accusers, writers, expected) in [(1..2, 0..5, 0), (1..3, 5..10, 5)] {
+        world.relays[accusers].iter().for_each(|relay| relay.accuse(NodeId(0)));
+        sleep(MOMENT).await;
         write(&sessions[writers]);
         let commits = arrivals(&mut world, 5 * MOMENT).await;
         assert_eq!((commits.len(), away()), (5, expected));
@@ -362,4 +363,13 @@ async fn a_crowds_data_leaves_a_relay_that_is_behind_and_its_sessions_return_in_
         sleep(Duration::from_secs(5)).await;
     }
     assert_eq!(away(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_falls_behind_sends_away_its_line_and_keeps_the_data_that_it_has() {
+    let (mut world, sessions) = behind_a_full_window().await;
+    world.relays[1..3].iter().for_each(|relay| relay.accuse(NodeId(0)));
+    assert_eq!(arrivals(&mut world, 5 * MOMENT).await.len(), 1);
+    let is_away = |it: &Session| it.relay() != Some(NodeId(0));
+    assert!(is_away(&sessions[0]) && !sessions[1..].iter().any(is_away));
 }
