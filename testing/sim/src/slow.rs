@@ -46,6 +46,7 @@ impl Site {
     }
 
     fn with(metas: Option<usize>) -> Self {
+        crate::log_if_asked();
         let mut cluster = Cluster::boot_with(SEED, &[], metas);
         cluster.servers.values().for_each(|server| server.drive.use_shipped_limits());
         cluster.inline_bytes = CONTENTS.len();
