@@ -206,17 +206,21 @@ impl Planner {
         let sum = |leader, measure: fn(&Progress) -> f64| -> f64 {
             self.working().filter(|it| it.sight.leader == leader).map(measure).sum()
         };
-        // This server is taken to be no quicker than it has been, however many shards share that pace.
-        let own_pace = sum(self.me, Progress::pace).max(self.usual(Progress::pace));
+        // Its own shards seem quick to its own relay, which needs no network for them. So they count as usual at best.
+        let led =
+            self.shards.values().filter(|it| it.sight.leader == self.me).count().max(1) as f64;
+        let own_pace = led * self.usual(Progress::pace);
+        let own_waiting = sum(self.me, Progress::waiting).max(led * self.usual(Progress::waiting));
+        let Thresholds { slow_factor, handover_time, .. } = self.thresholds;
         let pending = self.bid.filter(|it| self.looked < it.1 + SETTLING);
         let gains = |it: &&Progress| {
             let Sight { shard, leader, may_bid, .. } = it.sight;
-            let here = (sum(self.me, Progress::waiting) + it.waiting()) / own_pace;
+            let here = (own_waiting + it.waiting()) / own_pace;
             let there = || sum(leader, Progress::waiting) / sum(leader, Progress::pace);
             may_bid
                 && laggards.contains(&leader)
                 && pending.is_none_or(|it| it.0 == shard)
-                && self.thresholds.handover_time.as_secs_f64() + here < there()
+                && handover_time.as_secs_f64() + slow_factor * here < there()
         };
         let slowest = self.working().filter(gains).max_by(|a, b| a.wait().total_cmp(&b.wait()));
         slowest.map(|it| it.sight.shard)
