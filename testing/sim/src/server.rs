@@ -63,7 +63,7 @@ impl Strain {
     pub fn draw_for_slow_servers(rng: &mut Rng) -> Self {
         let thresholds = Thresholds {
             burst_requests: 1,
-            slow_factor: 1.0,
+            slow_factor: 0.9,
             wait_margin: Duration::from_millis(rng.u64(1..100)) / 8,
             behind_share: 0.0,
             handover_time: Duration::ZERO,

@@ -172,8 +172,11 @@ impl Planner {
         self.shards.values().filter(|it| it.busy > 0.0)
     }
 
+    /// The median of the other leaders' shards. Its own seem quick to its relay, which needs no network for them.
+    /// So it takes three other leaders to find one of them late.
     fn usual(&self, measure: fn(&Progress) -> f64) -> f64 {
-        let mut values = Vec::from_iter(self.working().map(measure));
+        let others = self.working().filter(|it| it.sight.leader != self.me);
+        let mut values = Vec::from_iter(others.map(measure));
         values.sort_unstable_by(f64::total_cmp);
         values.get(values.len() / 2).copied().unwrap_or_default()
     }
@@ -206,7 +209,7 @@ impl Planner {
         let sum = |leader, measure: fn(&Progress) -> f64| -> f64 {
             self.working().filter(|it| it.sight.leader == leader).map(measure).sum()
         };
-        // Its own shards seem quick to its own relay, which needs no network for them. So they count as usual at best.
+        // Its own shards count as usual at best.
         let led =
             self.shards.values().filter(|it| it.sight.leader == self.me).count().max(1) as f64;
         let own_pace = led * self.usual(Progress::pace);
