@@ -10,7 +10,7 @@ Each bug has a page too. [The open bugs](bugs/open.md) are listed by component, 
 |---|---|---|---|
 | Starting points | [Prior art](prior-art.md), [the baseline](baseline.md) | [Four settings](sizing.md), [corner cases](corner-cases.md) | |
 | A checkpoint's creates | [Widening a directory](widening.md), [paths and forecasts](paths-and-forecasts.md), [where a mount's round trip goes](round-trip.md) | [Hot spots](hot-spots.md), [the last hundred creates](tail.md), [a mount's serial creates](serial-creates.md), [19,200 mounts](mounts-at-scale.md), [late mounts](stragglers.md), [splitting a directory](splitting.md), [relays](relays.md), [the store in a burst](bursts.md) | |
-| A checkpoint's closes | [The cost of a close](closes.md), [packs](packs.md), [around a slow server](around-a-slow-server.md), [bids for a slow server's leads](bids.md) | [Moving bytes off the metadata servers](packing.md) | |
+| A checkpoint's closes | [The cost of a close](closes.md), [packs](packs.md), [around a slow server](around-a-slow-server.md), [bids for a slow server's leads](bids.md), [one planner](one-planner.md) | [Moving bytes off the metadata servers](packing.md) | |
 | Flow control | [The way of a read](reads.md), [fewer packets](packets.md), [floods](floods.md), [work that is put off](put-off-work.md) | [Classes, fair queueing and credit](credit.md) | [Who goes first, and a rank's CPU](who-goes-first.md), [invitations](invitations.md), [turns at the object servers](crowds.md) |
 | Names and caches | [Transactions](transactions.md), [what a change costs its shard](change-costs.md), [where a rank's CPU goes](rank-account.md), [analysis jobs](analysis.md), [answers in the process, and coalesced requests](known-answers.md), [a lone change's latency](latency.md) and [its wake-ups](lone-changes.md) | [The client's cache](client-cache.md) | |
 | Locks | [Write locks](write-locks.md), [fresh reads](fresh-reads.md), [reads of one instant](one-instant.md), [dating writes](dating-writes.md), [whom a sync tells of a loss](whom-to-tell.md), [mapped and running files](file-uses.md), [file locks](file-locks.md), [a `flock` with the create](flock-with-a-create.md), [open files](open-files.md), [the fence by user](fence-by-user.md) | [Delegations, and what real programs cost](real-programs.md), [eviction](eviction.md), [cache locks and leases](locks.md) | |

@@ -1,6 +1,6 @@
 # Around a slow server, with no change of leader
 
-**In force.** It ends the head start and the pairing of [who-goes-first.md](who-goes-first.md), which served creates in a row.
+**In force,** but [one planner](one-planner.md) has replaced the rule for shedding. It ends the head start and the pairing of [who-goes-first.md](who-goes-first.md), which served creates in a row.
 
 **The problem.** At full scale [one starved server made each tail](where-the-time-goes.md#why-the-last-were-last), and half of a server's CPU went to its network.
 A rank's 4 KiB cross four times: to the relay, to the leader, and to two followers. Of the seven ends of those at servers, a relay has two, a leader three and the followers two.

@@ -1,6 +1,6 @@
 # Leads leave a slow server within the burst
 
-**In force** since release 0.6, beside [the design that changes no leader](around-a-slow-server.md). The managers' placement and their [verdicts](slow-metadata-servers.md) stay: one is the resting state, and the others also move clients and name the fault.
+**The handover is in force,** and [one planner](one-planner.md) has replaced the rules for when to bid. It stands beside [the design that changes no leader](around-a-slow-server.md). The managers' placement and their [verdicts](slow-metadata-servers.md) stay: one is the resting state, and the others also move clients and name the fault.
 
 **The problem.** At full scale [one starved leader had all of the slowest ranks](where-the-time-goes.md#why-the-last-were-last): 4.3 s, where nine in ten had closed after 1.8. The verdicts take seconds, and miss a server at half speed.
 Placement by an idle speed test [flapped](scale-model.md#does-it-show-the-flapping), because the starved servers change.
