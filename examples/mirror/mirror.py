@@ -116,7 +116,10 @@ class Copy:
         parent, name = place
         with self.original(parent) as directory:
             self.stale_inodes.setdefault(parent, False)
-            if not os.path.lexists(f"{directory}/{name}"):
+            # `lexists` would take any error for a name that has gone.
+            try:
+                os.lstat(f"{directory}/{name}")
+            except FileNotFoundError:
                 return self.put_away(place)
             with held(f"{directory}/{name}") as path:
                 found = os.stat(path)

@@ -120,6 +120,7 @@ A wrong answer.
 
 | bug | source | state |
 |---|---|---|
+| [feed-tools-answer-wrongly](feed-tools-answer-wrongly.md) | new | fixed in 0.6 |
 | [evicted-crowd-gets-estale](evicted-crowd-gets-estale.md) | new | fixed in 0.6 |
 | [later-files-spoil-a-backup](later-files-spoil-a-backup.md) | new | fixed in 0.6 |
 | [batch-append-misses-the-end](batch-append-misses-the-end.md) | new | fixed in 0.6 |

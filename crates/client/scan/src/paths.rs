@@ -21,19 +21,20 @@ const ATTEMPTS: u32 = 5;
 /// `ENOENT` for an inode that has no name, and `EBUSY` if its names were not all found.
 type Found<T> = BTreeMap<FileId, Result<BTreeSet<T>, Errno>>;
 
-/// Each path is from the root, and begins with no slash.
+/// Each path is from `top`, and begins with no slash. Names that lie outside `top` are left out.
 pub async fn paths_of(
     client: &Client,
     caller: &Caller,
+    top: FileId,
     files: &BTreeSet<FileId>,
 ) -> Result<Found<PathBuf>, Errno> {
     let finder = Finder { client, caller, shards: client.all_shards().await? };
-    let mut places = Found::from([(FileId::ROOT, Ok(BTreeSet::new()))]);
+    let mut places = Found::from([FileId::ROOT, top].map(|end| (end, Ok(BTreeSet::new()))));
     let mut wanted = files.clone();
     loop {
         wanted.retain(|file| !places.contains_key(file));
         if wanted.is_empty() {
-            return Ok(files.iter().map(|file| (*file, paths(&places, *file))).collect());
+            return Ok(files.iter().map(|file| (*file, paths(&places, top, *file))).collect());
         }
         let found = finder.places(wanted).await?;
         wanted = found.values().flatten().flatten().map(|place| place.dir).collect();
@@ -41,22 +42,24 @@ pub async fn paths_of(
     }
 }
 
-fn paths(places: &Found<Place>, file: FileId) -> Result<BTreeSet<PathBuf>, Errno> {
-    if file == FileId::ROOT {
+fn paths(places: &Found<Place>, top: FileId, file: FileId) -> Result<BTreeSet<PathBuf>, Errno> {
+    if file == top {
         return Ok([PathBuf::new()].into());
     }
     let path = |place: &Place| {
         let (mut names, mut dir) = (vec![&place.name], place.dir);
-        while dir != FileId::ROOT {
+        while dir != top && dir != FileId::ROOT {
             // Renames can show a cycle that never was.
             let above = places[&dir].iter().flatten().next().filter(|_| names.len() < places.len());
             let above = above.ok_or(Errno::Busy)?;
             names.push(&above.name);
             dir = above.dir;
         }
-        Ok(names.iter().rev().map(|name| OsStr::from_bytes(name.as_bytes())).collect())
+        let names = names.iter().rev().map(|name| OsStr::from_bytes(name.as_bytes()));
+        Ok((dir == top).then(|| names.collect()))
     };
-    places[&file].as_ref().map_err(|errno| *errno)?.iter().map(path).collect()
+    let own = places[&file].as_ref().map_err(|errno| *errno)?;
+    own.iter().map(path).filter_map(Result::transpose).collect()
 }
 
 struct Finder<'a> {
@@ -69,6 +72,8 @@ struct Finder<'a> {
 struct Search {
     lacking: BTreeMap<FileId, Attr>,
     met: BTreeMap<FileId, BTreeSet<Place>>,
+    /// It reads all names for a file with several links, so it meets each link that stays where it is.
+    is_thorough: bool,
 }
 
 fn name_count(attr: &Attr) -> usize {
@@ -80,14 +85,17 @@ impl Finder<'_> {
         let mut found = Found::from_iter(files.iter().map(|file| (*file, Err(Errno::NotFound))));
         let mut before = self.named(files).await?;
         for attempt in 1..=ATTEMPTS {
-            let Search { lacking, mut met } = self.search(before.clone()).await?;
+            let is_last = attempt == ATTEMPTS;
+            let mut met = self.search(before.clone(), is_last).await?;
             let mut after = self.named(before.keys().copied().collect()).await?;
             after.retain(|file, attr| {
-                let (old, is_whole) = (&before[file], !lacking.contains_key(file));
+                let old = &before[file];
+                let whole = met.remove(file).filter(|it| it.len() >= name_count(old));
                 // With several links, one that is renamed may have been met twice, and another not at all.
-                let is_sure = old.changed == attr.changed || is_whole && name_count(old) == 1;
-                if is_sure || attempt == ATTEMPTS {
-                    found.insert(*file, met.remove(file).filter(|_| is_whole).ok_or(Errno::Busy));
+                let is_sure =
+                    old.changed == attr.changed || whole.is_some() && name_count(old) == 1;
+                if is_sure || is_last {
+                    found.insert(*file, whole.ok_or(Errno::Busy));
                 }
                 !is_sure
             });
@@ -96,11 +104,15 @@ impl Finder<'_> {
         Ok(found)
     }
 
-    async fn search(&self, files: BTreeMap<FileId, Attr>) -> Result<Search, Errno> {
+    async fn search(
+        &self,
+        files: BTreeMap<FileId, Attr>,
+        is_thorough: bool,
+    ) -> Result<BTreeMap<FileId, BTreeSet<Place>>, Errno> {
         let parents = self.named(files.values().filter_map(|it| it.parent).collect()).await?;
         let unplaced = files.values().filter(|it| it.parent.is_none());
         let own = BTreeSet::from_iter(unplaced.map(|it| it.file.shard()));
-        let search = RefCell::new(Search { lacking: files, met: BTreeMap::new() });
+        let search = RefCell::new(Search { lacking: files, met: BTreeMap::new(), is_thorough });
 
         let stripes = parents.values().flat_map(|dir| {
             dir.stripes.shards(dir.file).map(|shard| self.read(&search, shard, Some(dir.file)))
@@ -109,7 +121,7 @@ impl Finder<'_> {
         try_join_all(own.iter().map(|shard| self.read(&search, *shard, None))).await?;
         let others = self.shards.iter().filter(|shard| !own.contains(shard));
         try_join_all(others.map(|shard| self.read(&search, *shard, None))).await?;
-        Ok(search.into_inner())
+        Ok(search.into_inner().met)
     }
 
     /// Reads one directory's names on a shard for its subdirectories, or else all names there for the other inodes.
@@ -127,7 +139,7 @@ impl Finder<'_> {
             else {
                 return Err(Errno::Io);
             };
-            let Search { lacking, met } = &mut *search.borrow_mut();
+            let Search { lacking, met, is_thorough } = &mut *search.borrow_mut();
             for row in rows {
                 let Row::Name { dir, name, entry } = row else { return Err(Errno::Io) };
                 if only.is_some_and(|it| it != dir) {
@@ -136,7 +148,7 @@ impl Finder<'_> {
                 if let Some(attr) = lacking.get(&entry.file) {
                     let places = met.entry(entry.file).or_default();
                     places.insert(Place { dir, name });
-                    if places.len() == name_count(attr) {
+                    if places.len() == name_count(attr) && (places.len() == 1 || !*is_thorough) {
                         lacking.remove(&entry.file);
                     }
                 }

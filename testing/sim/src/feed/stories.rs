@@ -1,8 +1,12 @@
 //! What a reader of the feed is told when the cluster grows, and when it goes back.
 
+use std::pin::pin;
+
+use futures_util::future::{join_all, select};
 use shoal_backup::Operator;
 use shoal_client::OpenFlags;
 use shoal_proto::map::Role;
+use shoal_proto::meta::RenameMode;
 use shoal_scan::feed::{Batch, Cursor};
 
 use super::*;
@@ -88,5 +92,43 @@ fn each_restore_gives_a_gap_which_no_earlier_cursor_clears() {
             assert_eq!((records.len(), has_gap), (2 * DIRS, true));
             clear(cluster, cursor);
         }
+    });
+}
+
+#[test]
+fn links_that_stay_are_found_while_others_are_renamed() {
+    tell_of(0..2, |cluster| {
+        cluster.world.run_for(15_000);
+        fill(cluster, "d");
+        let search = async |client: &Client, _: &Operator| {
+            let root = Caller::root();
+            let paths = client.paths(&root);
+            for dir in 0..DIRS {
+                paths.link("/d0/file", format!("/d{dir}/stays")).await.unwrap();
+            }
+            let wanted = [paths.stat("/d0/file").await.unwrap().file].into();
+            // The file's own shard is read first, so a link can leave it and be met again.
+            let renames = async |far| {
+                let mut ends = [0, far].map(|dir| format!("/d{dir}/moves{far}"));
+                paths.link("/d0/file", &ends[0]).await.unwrap();
+                loop {
+                    paths.rename(&ends[0], &ends[1], RenameMode::Replace).await.unwrap();
+                    ends.reverse();
+                }
+            };
+            let mut found = 0;
+            let searches = async {
+                for _ in 0..100 {
+                    let all = shoal_scan::paths_of(client, &root, FileId::ROOT, &wanted).await;
+                    for paths in all.unwrap().into_values().flatten() {
+                        assert_eq!(paths.iter().filter(|it| it.ends_with("stays")).count(), DIRS);
+                        found += 1;
+                    }
+                }
+            };
+            select(pin!(join_all((1..9).map(renames))), pin!(searches)).await;
+            found
+        };
+        assert!(operate(cluster, search).unwrap() > 0);
     });
 }

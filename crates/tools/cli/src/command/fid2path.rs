@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 use std::io::{Write, stdout};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -25,17 +26,18 @@ pub struct Args {
 
 pub fn run(Args { mount, fids, output }: Args) -> anyhow::Result<()> {
     let files = fids.iter().copied().map(FileId).collect();
+    let mountpoint = reach::mount_of(&mount)?.mountpoint;
+    // The kernel's path of a mounted subdirectory is out of date once another node has renamed it.
+    let top =
+        FileId(mountpoint.metadata().with_context(|| mountpoint.display().to_string())?.ino());
     let found = reach::as_root(&mount, async |client, caller| {
-        let found = shoal_scan::paths_of(client, caller, &files).await;
+        let found = shoal_scan::paths_of(client, caller, top, &files).await;
         found.context("not all shards have answered; see `shoal status`")
     })?;
-    let mount = reach::mount_of(&mount)?;
-    let top = mount.root.strip_prefix("/")?;
     let (mut listed, mut failed) = (BTreeMap::new(), 0);
     for fid in fids {
-        let paths = found[&FileId(fid)].iter().flatten();
-        let below = paths.filter_map(|it| it.strip_prefix(top).ok());
-        let paths = Vec::from_iter(below.map(|it| mount.mountpoint.iter().chain(it).collect()));
+        let below = found[&FileId(fid)].iter().flatten();
+        let paths = Vec::from_iter(below.map(|it| mountpoint.iter().chain(it).collect()));
         if paths.is_empty() {
             let why = match found[&FileId(fid)] {
                 Ok(_) => "its names lie outside this mount",

@@ -152,8 +152,11 @@ fn change_at_random(cluster: &TestCluster, top: &Path, rng: &mut fastrand::Rng) 
             16 => xattr::set(any, "user.note", &[rng.u8(..)]),
             17 => fs::set_permissions(any, fs::Permissions::from_mode(0o700 | rng.u32(..0o100))),
             18 => xattr::set(dir, shoal_vfs::STRIPES_XATTR, b"0"),
-            _ if dir == top => continue,
-            _ => cluster.tool("rm -r").arg(dir).output().map(drop),
+            _ if dir == top || !dir.is_dir() => continue,
+            _ => {
+                run(cluster.tool("rm -r").arg(dir));
+                continue;
+            }
         };
         all.extend(new.exists().then_some(new));
     }
@@ -182,9 +185,14 @@ fn the_example_keeps_a_copy_through_failovers_splits_removed_trees_and_undeletes
         assert_eq!(mirror(), "");
         run(cluster.tool("rm -r").arg(&bulk));
         thread::scope(|scope| {
-            scope.spawn(|| (0..4).for_each(|_| change_at_random(&cluster, &top, &mut rng)));
-            cluster.restart(&format!("meta{round}"));
-            (0..2).for_each(|_| assert_eq!(mirror(), ""));
+            // At any speed, each batch of changes begins along with a run of the example.
+            let restart = scope.spawn(|| cluster.restart(&format!("meta{round}")));
+            for _ in 0..6 {
+                let reader = scope.spawn(mirror);
+                change_at_random(&cluster, &top, &mut rng);
+                assert_eq!(reader.join().unwrap(), "");
+            }
+            restart.join().unwrap();
         });
         if round > 0 {
             run(cluster.tool("undelete --since 1h").arg(&bulk));
@@ -193,5 +201,16 @@ fn the_example_keeps_a_copy_through_failovers_splits_removed_trees_and_undeletes
         assert_eq!(describe(&dest.join("tree")), describe(&top), "round {round}");
         cluster.wait_until_healthy();
     }
-    assert!(walk(&top).len() > 30);
+    assert!(walk(&top).len() > 70, "{}", walk(&top).len());
+
+    // A name that it may not look up has not gone.
+    fs::create_dir(top.join("shut")).unwrap();
+    std::os::unix::fs::chown(top.join("shut"), Some(1000), None).unwrap();
+    shoal_testkit::chmod(&top.join("shut"), 0o744);
+    assert_eq!(mirror(), "");
+    fs::write(top.join("shut/file"), "").unwrap();
+    let mut weak = Command::new("setpriv");
+    weak.args(["--inh-caps=-all", "--bounding-set=-dac_override,-dac_read_search", MIRROR, "copy"]);
+    weak.args([&top, &dest]).env("SHOAL", cluster.local().program());
+    assert!(complaint(&mut weak).contains("PermissionError"));
 }

@@ -379,6 +379,27 @@ fn the_parent_of_a_moved_directory_is_the_new_one_whatever_the_mounts_options() 
 }
 
 #[test]
+fn fid2path_goes_by_the_mounted_subdirectory_and_not_by_what_has_taken_its_name() {
+    let cluster = cluster!(mounts: 1);
+    let (part, there) = (cluster.scratch("part"), cluster.mount(0));
+    let fill = || {
+        fs::create_dir_all(there.join("part/job")).unwrap();
+        fs::metadata(there.join("part/job")).unwrap().ino()
+    };
+    let inside = fill();
+    fs::create_dir(&part).unwrap();
+    let _daemon = Daemon(cluster.shoal("mount -o subdir=part").arg(&part).spawn().unwrap());
+    eventually("it is mounted", Duration::from_secs(60), || part.join("job").exists());
+    fs::rename(there.join("part"), there.join("old")).unwrap();
+    let outside = fill();
+    let asked = [outside, inside, 1].map(|it| it.to_string());
+    let said = cluster.tool("fid2path --json").arg(&part).args(&asked).output().unwrap();
+    let paths = &serde_json::from_slice::<serde_json::Value>(&said.stdout).unwrap()["paths"];
+    let found = serde_json::json!(asked.map(|it| &paths[it]));
+    assert_eq!(found, serde_json::json!([[], [part.join("job")], []]));
+}
+
+#[test]
 fn a_mounted_subdirectory_works_on_when_it_is_moved_and_so_does_what_leaves_it() {
     let cluster = cluster!(mounts: 2);
     let (part, there) = (cluster.scratch("part"), cluster.mount(1));
