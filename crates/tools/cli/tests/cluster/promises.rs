@@ -44,7 +44,7 @@ fn assert_at_least(verdict: &Value, what: &str, least: u64) {
 }
 
 /// Runs a scenario until its runs together have done so much. A slow machine needs more of them, and each must keep
-/// every promise.
+/// every promise. Not for one with faults, whose counts also show that work goes on between them.
 #[track_caller]
 fn check_enough<const N: usize>(scenario: &str, mut lacking: [(&str, u64); N]) {
     for _ in 0..MOST_RUNS {
@@ -69,18 +69,16 @@ fn contended_histories_from_four_mounts_are_linearizable() {
 
 #[test]
 fn random_overlapping_faults_cost_only_time() {
-    check_enough(
-        "faults --count 16 --brief",
-        [("calls on names", 2000), ("checkpoint files verified", 1000)],
-    );
+    let verdict = check("faults --count 16 --brief");
+    assert_at_least(&verdict, "calls on names", 2000);
+    assert_at_least(&verdict, "checkpoint files verified", 1000);
 }
 
 #[test]
 fn truncations_labels_and_range_locks_hold_under_faults_while_servers_come_and_go() {
-    check_enough(
-        "faults --count 12 --brief --wide",
-        [("reads of truncated and labelled files", 100), ("counts raised under a range lock", 30)],
-    );
+    let verdict = check("faults --count 12 --brief --wide");
+    assert_at_least(&verdict, "reads of truncated and labelled files", 100);
+    assert_at_least(&verdict, "counts raised under a range lock", 30);
 }
 
 #[test]
@@ -188,10 +186,9 @@ fn a_shard_that_cannot_trust_its_disks_waits_until_an_operator_vouches() {
 #[test]
 fn an_upgrade_and_a_roll_back_cost_only_time_and_old_mounts_work_on() {
     let previous = crate::previous_release();
-    check_enough(
-        &format!("upgrade --previous {}", previous.display()),
-        [("calls on names", 2000), ("checkpoint files verified", 1000)],
-    );
+    let verdict = check(&format!("upgrade --previous {}", previous.display()));
+    assert_at_least(&verdict, "calls on names", 2000);
+    assert_at_least(&verdict, "checkpoint files verified", 1000);
 }
 
 #[test]
