@@ -115,6 +115,10 @@ impl FarMount {
                 }
                 let come = way.come.load(SeqCst);
                 has_passed = way.gone.load(SeqCst) < come;
+                // What came through an idle gate just now would not be counted.
+                if !has_passed {
+                    continue;
+                }
                 *shut = None;
                 while way.gone.load(SeqCst) < come {
                     thread::sleep(LOOK_PERIOD / 10);
