@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use futures_util::future::join;
 use shoal_client::Meter;
+use shoal_kernel_model::{Hints, ModelMount};
+use shoal_proto::Caller;
 use shoal_proto::jobs::{Counts, Job, Limit, Measure, Request, Whom};
+use shoal_proto::meta::SetAttr;
 use tokio::time::sleep;
 
 use crate::user::{User, tell_of, users};
@@ -51,6 +54,49 @@ fn a_job_that_is_limited_at_full_speed_goes_on_within_a_tenth_of_its_limit() {
             calls.set(0);
             cluster.world.run_for(10_000);
             assert!(calls.get().abs_diff(allowed) <= allowed / 10, "{calls:?} of {allowed} calls");
+        });
+    }
+}
+
+/// Reads 4 KiB at a time, or makes calls of one request each.
+async fn use_mount(mount: &ModelMount, path: &str, measure: Measure, calls: &Cell<u64>) {
+    let file = mount.open(path, libc::O_RDWR | libc::O_CREAT, 0o644).await.unwrap();
+    mount.write(&file, 0, &[7; 4096]).await.and(mount.fsync(&file).await).unwrap();
+    let chmod = || SetAttr { mode: Some(0o600), ..SetAttr::default() };
+    loop {
+        match measure {
+            Measure::Bytes => assert_eq!(mount.read(&file, 0, 4096).await.unwrap().len(), 4096),
+            Measure::Requests => mount.set_attr(path, chmod()).await.unwrap(),
+        }
+        calls.set(calls.get() + 1);
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// A mount's own waits take nothing from the job's rate.
+#[test]
+fn a_limited_job_gets_its_rate_through_mounts() {
+    for (measure, per_second) in
+        [(Measure::Bytes, [Some(20 * 4096), None]), (Measure::Requests, [None, Some(20)])]
+    {
+        tell_of(0..2, |cluster| {
+            let (calls, root) = (Rc::new(Cell::new(0)), User::on_new_host(cluster, "root"));
+            let limit = Limit { whom: Whom::Job("7".into()), per_second, lasts: None };
+            root.run(cluster, async |it| it.ask_about_jobs(Request::SetLimit(limit)).await)
+                .unwrap();
+            for (user, path) in users::<2>(cluster).into_iter().zip(["a", "b"]) {
+                let calls = calls.clone();
+                user.begin(async move |client| {
+                    let caller = Caller { job: "7".into(), ..Caller::root() };
+                    let delay = Box::new(|| Duration::ZERO);
+                    let mount = ModelMount::exact(client.clone(), caller, Hints::Known, delay);
+                    join(client.report_jobs(), use_mount(&mount, path, measure, &calls)).await
+                });
+            }
+            cluster.world.run_for(5000);
+            calls.set(0);
+            cluster.world.run_for(10_000);
+            assert!(calls.get().abs_diff(200) <= 20, "{calls:?} of 200 calls, by {measure:?}");
         });
     }
 }
