@@ -42,8 +42,8 @@ So an unlink costs from a quarter to three quarters of release 0.5's, and a file
 ## What is left
 
 - **A name that the kernel has is still looked up,** as a node's own files are. A cleaner's first 21 are such, and those lookups share a packet.
-- **A security module that judges paths sees the placeholder.** If AppArmor forbids the unlink of a name that does not exist, the caller gets `EACCES` and not `ENOENT`. So it does if a `chmod` closes the directory between its walk and its check. An audit record has the placeholder's number and owner.
-- **The first guard for watchers failed its test.** It counted on seeing each `inotify_add_watch`, but a check of a cached file reads nothing in `/proc`. To read it would cost every warm `stat`. So the daemon looks only for files of several names, and remembers under which names the kernel has held the others.
+- **A security module that judges paths sees the placeholder.** If AppArmor forbids the unlink of a name that does not exist, the caller gets `EACCES` and not `ENOENT`. So it does if a `chmod` closes the directory between its walk and its check. Landlock does the same to a root that has confined itself without `no_new_privs`. Both errors are true of such a call. An audit record has the placeholder's number and owner.
+- **The first guard for watchers failed its test.** It counted on seeing each `inotify_add_watch`, but a check of a cached file reads nothing in `/proc`. To read it would cost every warm `stat`. So the daemon looks only for files of several names, and remembers under which names the kernel has held the others. That misses [a file that another node has renamed](bugs/watcher-misses-an-unlink.md).
 
 ## Not built
 

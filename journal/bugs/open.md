@@ -64,6 +64,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [guess-refuses-a-sandboxed-open](guess-refuses-a-sandboxed-open.md) | 4 | list | open | none |
 | [link-count-falls-to-zero](link-count-falls-to-zero.md) | 4 | list | open | yes |
 | [link-misses-a-replaced-source](link-misses-a-replaced-source.md) | 4 | list | given up | yes |
+| [watcher-misses-an-unlink](watcher-misses-an-unlink.md) | 4 | new | open | yes |
 | [unlinked-fifo](unlinked-fifo.md) | 4 | list | given up | yes |
 | [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | 4 | list | open | yes |
 | [stale-owner-and-acl](stale-owner-and-acl.md) | 4 | list | given up | yes |

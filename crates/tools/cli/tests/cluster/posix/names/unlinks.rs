@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use rustix::fs::inotify;
-use shoal_testkit::{chmod, cluster};
+use shoal_testkit::{chmod, cluster, known_bug};
 
 use crate::library::Counts;
 use crate::posix::users::as_user;
@@ -91,4 +91,23 @@ fn a_watcher_hears_of_the_unlink_of_a_name_that_its_kernel_has_dropped() {
         fs::rename(there.join("away"), there.join("watched")).unwrap();
         "watched"
     });
+}
+
+/// A slow machine hides the bug in some rounds, where the daemon sees the watch begin or does not see the unlink.
+#[test]
+fn a_watcher_hears_of_the_unlink_of_a_file_that_another_node_has_renamed() {
+    let cluster = cluster!(mounts: 2);
+    let round = |round: u32| {
+        let [here, there] = on_both(&cluster, &round.to_string());
+        fill(&there, ["first", "old"]);
+        let watcher = inotify::init(inotify::CreateFlags::CLOEXEC).unwrap();
+        inotify::add_watch(&watcher, here.join("old"), inotify::WatchFlags::ATTRIB).unwrap();
+        fs::rename(there.join("old"), there.join("new")).unwrap();
+        ["first", "new"].iter().for_each(|name| fs::remove_file(here.join(name)).unwrap());
+        let has_heard = rustix::io::ioctl_fionread(&watcher).unwrap() > 0;
+        // The kernel forgets the file, and with it the daemon forgets the watch.
+        assert!(!here.join("old").exists());
+        has_heard.then_some(()).ok_or(format!("no event in round {round}"))
+    };
+    known_bug::always("watcher-misses-an-unlink", || (0..200).try_for_each(round));
 }
