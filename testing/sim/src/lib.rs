@@ -11,6 +11,8 @@ mod audit;
 mod backups;
 #[cfg(test)]
 mod bad_blocks;
+#[cfg(test)]
+mod beat;
 mod cluster;
 #[cfg(test)]
 mod crowd;

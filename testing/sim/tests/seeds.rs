@@ -186,6 +186,8 @@ fn the_main_families_keep_every_promise_and_reach_every_mark() {
     let required_by_stories = [
         // Only two seeds in 500 reach this one. Its story is in `launches`.
         "a reader went back to the owner of a hot fragment",
+        // No seed has so many clients. The story is in `beat`.
+        "a crowd's change waited for a beat",
         // A test of its own requires it of the seeds with slow servers.
         "a leader granted a bid",
         // These families take no shard back. The story is in `backups::damage::closure`.

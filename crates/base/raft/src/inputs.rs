@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use shoal_proto::flow::{Class, Flow, JobId};
-use shoal_proto::{HashMap, Time, Timestamp};
+use shoal_proto::{HashMap, Time, Timestamp, mark};
 
 use crate::gathering::Gathering;
 use crate::log_window::{FloodLimits, LogWindow};
@@ -97,6 +97,7 @@ impl<Input> Inputs<Input> {
     pub fn refill(&mut self, waiting: &mut Self) {
         waiting.rota.retain(|(queue, _)| {
             if waiting.gathering.holds_back(*queue) {
+                mark!("a crowd's change waited for a beat");
                 return true;
             }
             let (batch, rest) = (self.open(*queue), waiting.queues.get_mut(queue));
