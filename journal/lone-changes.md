@@ -26,6 +26,7 @@ The machine was very busy, and the follower's figures after the change are of a 
 On tmpfs a sync often ends before the network's thread has let go of the replica, and the replica's own thread is then woken as before.
 
 The follower applies those entries at the next heartbeat, or once eight have come. So the price is that a follower that takes over has up to 80 KiB more to apply.
+At first this also held up a bid, which is sent only in a turn that finds all applied: by 60 ms in a test with an entry every 20 ms. So a follower that bids logs nothing between turns.
 The price of the cache lock is a recall, if another client changes the file within the lease.
 
 ## Not built

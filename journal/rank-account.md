@@ -73,5 +73,5 @@ Nor can it follow the rate, or it would hold a closed loop of creates to one for
 - **Optimizing by profile, and across crates.** A flat profile of cold code is where those gain most. They were not tried on the servers.
 
 Half needs fewer hops for a request, and no tuning of the shards will give it: their threads are under half of the whole.
-The simulator passed 48 seeds with the beat set to begin at two sessions. Its usual runs have too few clients for one.
+The simulator passed 48 seeds with the beat set to begin at two sessions. Its usual runs have too few clients for one, so the story in `testing/sim/src/beat.rs` has 34 to a server.
 Nothing here ran on 32 servers or on separate machines, where packets cost more and the beat should gain more.

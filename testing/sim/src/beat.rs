@@ -67,7 +67,8 @@ fn checkpoint(
 
     let checked = Vec::from_iter(users.iter().rev().enumerate().map(|(number, user)| {
         user.begin(async move |client| {
-            join_all((0..RANKS_A_CLIENT).map(|rank| check(client, paths(round, number, rank)))).await
+            join_all((0..RANKS_A_CLIENT).map(|rank| check(client, paths(round, number, rank))))
+                .await
         })
     }));
     assert!(cluster.world.run_until(60_000, || checked.iter().all(|it| !it.is_empty())));
@@ -86,8 +87,7 @@ fn a_crowd_on_the_beat_waits_for_no_step_of_a_clock_and_loses_nothing_in_a_power
             cluster.world.step_wall_clock(metas[0], -3600);
             cluster.world.step_wall_clock(metas[1], 3600);
         });
-        println!("the slowest file: {slowest:?}");
-        assert!(slowest < Duration::from_secs(5), "{slowest:?}");
+        assert!(slowest < Duration::from_millis(500), "{slowest:?}");
 
         cluster.world.run_for(5000);
         checkpoint(cluster, &users, 1, |cluster| {

@@ -21,6 +21,8 @@ impl Consensus {
             && self.leader() == Some(from)
             && self.should_keep_up()
             && !self.is_retired
+            // It bids only in a turn that finds all applied, which is the one after a sync.
+            && !self.wishes_to_lead()
             && self.last().index < self.applied.position.index + MOST_UNAPPLIED
             && !self.raft.store().has_reshaping_after(self.applied.position.index);
         if !is_routine {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_proto::{NodeId, Time, Timestamp};
 use shoal_raft::memory::MemoryDisk;
-use shoal_raft::{GroupId, Limits, Message, Placement, Replica, Setup};
+use shoal_raft::{GroupId, Limits, Message, Placement, Replica, Setup, Wish};
 
 use crate::cluster::ids;
 use crate::ledger::{Input, Ledger, Output};
@@ -88,4 +88,40 @@ fn a_large_entry_a_repeated_one_and_one_after_a_gap_need_a_turn() {
     let [first, large, after_gap] = [1, 64 << 10, 2].map(|len| pair.propose(vec![7; len]));
     let appends = [first.clone(), first, large, after_gap];
     assert_eq!(appends.map(|it| pair.is_logged_aside(it)), [true, false, false, false]);
+}
+
+/// The follower has turns as its worker gives them: for a new wish, a declined message, and the sync of a turn's write.
+#[test]
+fn a_bid_is_not_held_up_by_small_entries_that_come_on_a_beat() {
+    const BEAT: Duration = Duration::from_millis(20);
+    let Pair { mut now, disks, replicas: [mut leader, mut follower] } = Pair::settled();
+    let turn = |it: &mut Replica<Ledger>, now| it.turn(now, Timestamp::default(), None.into_iter());
+    leader.wish(Wish::Follow);
+    let is_handed_over_at = |beat: &u32| {
+        now = now + BEAT;
+        leader.turn(now, Timestamp::default(), [Input::Append(vec![7])].into_iter());
+        disks[0].sync();
+        if *beat == 12 {
+            follower.wish(Wish::Lead);
+            turn(&mut follower, now);
+        }
+        let mut has_logged_aside = false;
+        for (_, message) in Vec::from_iter(leader.drain_messages()) {
+            let declined = follower.append_aside(now, LEADER, message);
+            has_logged_aside = declined.is_none();
+            if let Some(message) = declined {
+                follower.receive(now, LEADER, message);
+                turn(&mut follower, now);
+            }
+        }
+        disks[1].sync();
+        follower.note_synced();
+        if !has_logged_aside {
+            turn(&mut follower, now);
+        }
+        follower.drain_messages().for_each(|(_, it)| leader.receive(now, NodeId(1), it));
+        turn(&mut leader, now);
+        leader.leader() != Some(LEADER)
+    };
+    assert_eq!((0..500).find(is_handed_over_at), Some(12));
 }
