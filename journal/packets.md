@@ -9,7 +9,7 @@
 **The question for separate machines:** which connections carry a checkpoint's packets, and what does the close gain from each way of gathering them? One machine cannot tell. Its packets cost a tenth as much, and it has the cores for 7 peers of a server, not for 31.
 Packets between servers grow with the number of peers, so a smaller cluster would hide them too. This took the full scale, once.
 
-One build had switches (TRIAL), which changed every 15 s during 22 checkpoints of mounts with Fortran's calls. The echo took 0.47 to 1.04 s. The table leaves out rounds during which the switches changed.
+One build had switches (dc196f5e), which changed every 15 s during 22 checkpoints of mounts with Fortran's calls. The echo took 0.47 to 1.04 s. The table leaves out rounds during which the switches changed.
 Packets and CPU are the median server's in one round. Writes are its own, to clients and to other relays.
 
 | | slowest close, s | packets, thousands | writes to clients | to relays | the machine's CPU, s |
@@ -50,3 +50,6 @@ Each build ran once, with four checkpoints. The cells are of three quiet stretch
 We keep them for the starved server, which sets the close: with two cores left, it has 0.9 for the checkpoint where it had 0.75.
 
 What remains in Shoal is flat. On the gathering thread the kernel takes a quarter, the tree of cache locks 9%, and the recent rows 5%. Nothing else has over 4%.
+
+At full scale, on other machines than before, analysis alone then took 12,000 to 13,000 packets a second and 1.4 cores of a server with two leads, where it had taken 17,000 and 1.65. Beside a checkpoint two thirds of the gathering thread's work was gone: lookups were backed up, or had gone back to TCP.
+That build sent a lookup again after a fixed 250 ms, which doubles the lookups of a server that is further behind. The wait now follows the server's answers. That has not run on separate machines.

@@ -145,3 +145,60 @@ Three quarters of it is now on the one `gathering` thread. One of the three runs
 
 **The question for separate machines:** with unlinks that recall nothing, datagrams, a beat for a crowd's changes and a new planner, how far is the close from a third of release 0.5's under the target's load, and what is analysis's p99?
 Only the full scale has as many chances of a starved server. We start 42 machines of clients, and use the 32 that do the most work in a test of 12 s, for both builds. No server is chosen or replaced.
+
+The build was 178b14f3 with the datagrams, the beat, and an earlier form of [the planner](one-planner.md) that also spared followers for longer. It lacked the last changes to creates and followers. It ran once, after release 0.5, which did not run again.
+**These were the worst machines so far.** In the test six servers did a third of the best one's work. The chosen machines of clients did not stay quick: in most rounds one of them had over half of its cores withheld.
+The echo of quiet rounds took 0.72 to 1.11 s. Every file of both series was read back, with no error.
+
+| mounts with Fortran's calls, under the target's load | release 0.5 | now |
+|---|---|---|
+| Slowest close, s. The first round has no deletion. | 13.6, 15.9, 12.4 | **9.4, 7.5, 8.5, 10.8, 6.7, 8.9, 9.6** |
+| Slowest create, s | 13.5, 15.7, 12.4 | 9.0, 6.7, 7.9, 10.4, 6.2, 8.5, 9.4 |
+| Deletion by 1,920 mounts, s | 37, 45 | 31, 29, 36, 27, 27, 29 |
+| Analysis's p99 during the checkpoint, s | 13.5, 8.8, 3.4 | **19.5, 17.0, 7.5, 11.6, 14.5, 4.5, 9.0** |
+| The same just before it, s | 8.4, 0.5, 0.3 | 21.3, 14.6, 1.1, 8.5, 4.1, 2.6, 3.2 |
+| Of that during, late in the generator, s | 2.0, 0.5, 2.3 | 2.5 to 10.0 |
+| Elections | 24 | 64 |
+
+**The median close is 0.65 of release 0.5's, where the aim is a third. Analysis's p99 was worse than with release 0.5,** and we do not know how much of that is the build's: its own generator was seconds late too.
+Afterwards, with nothing else running but perhaps the reaping, Fortran's close took 4.0, 3.6, 6.4 and 5.4 s. netCDF-4's run was cut off by our limit, and the two rounds that we read from its log took 7.0 and 7.8 s.
+
+1. **A starved server is full before the burst begins.** Analysis alone takes 1.2 to 1.7 cores of a server with two leads. In the round that we looked at closely, one server had 1.5 cores left, and others 2.3 and 2.6.
+2. **Moving leads does not free it.** With one lead, that server still relayed 11,600 ranks and took 20,000 packets a second, against the others' 29,000. Few of its sessions left.
+3. **The tail is a starved leader in three rounds, and a winner of bids in four.**
+4. **Deletion is hardly quicker,** though an unlink has half the requests. A mount's unlinks are in a row, and each has its chance of a starved server. The deletion still adds 11,000 packets a second to a server's 13,000.
+5. The median rank closed after 1.8 to 2.3 s beside a deletion.
+
+### On one idle machine: b389f41a
+
+The method is [as before](#on-one-idle-machine-d29f521e), but one cluster served all five kinds of calls in turn. No run had an error. The new generator's modelled writers share their walk, which was not timed by itself.
+
+| | slowest close, s: 0.5 | now | ratio | the servers' CPU for a rank in the burst, µs: 0.5 | now |
+|---|---|---|---|---|---|
+| Libraries | 0.89 (0.81 to 1.02) | 0.74 (0.69 to 0.81) | 0.83 | 208 | 178 |
+| Like mounts, Fortran | 1.79 (1.76 to 3.27) | 0.89 (0.84 to 1.02) | 0.50 | 345 | 207 |
+| Like mounts, stdio | 1.80 (1.68 to 2.67) | 0.88 (0.85 to 2.82) | 0.49 | 356 | 207 |
+| Like mounts, exclusive | 1.59 (1.44 to 2.64) | 0.93 (0.88 to 2.80) | 0.58 | 302 | 204 |
+| Like mounts, netCDF-4 | 2.63 (2.37 to 3.15) | 1.53 (1.34 to 2.40) | 0.58 | 472 | 265 |
+
+**Two kinds of calls are halved, and two are not.** Five of the new build's 45 rounds took 0.5 to 2 s longer than their like. Release 0.5 has such rounds too, and we have not traced them.
+
+| each of three turns | release 0.5 | now |
+|---|---|---|
+| A steady analysis operation, µs of the servers' CPU | 123, 127, 119 | **63, 63, 68** |
+| Its p99, ms | 3.2, 3.2, 3.1 | 3.5, 3.5, 3.5 |
+| 480 mounts delete 100,800 files beside a checkpoint, s | 5.3, 5.4, 5.5 | 3.2, 3.5, 3.3 |
+| That checkpoint's close, s | 2.15, 2.15, 2.61 | 1.35, 1.31, 1.50 |
+
+An analysis operation cost 117 µs at d29f521e. [Datagrams](packets.md) are the likely cause of the fall, but were not timed by themselves here.
+
+| `benchmarks/everyday.py`, µs, medians of three | 0.5: unbound, bound | now: unbound, bound |
+|---|---|---|
+| `ls -l`, a file | 1,053, 355 | 676, 318 |
+| A random cold read | 1,147, 812 | 1,130, 867 |
+| An unlink | 1,161, 1,099 | 1,161, 1,042 |
+| Writing a MiB | 1,207, 1,014 | 755, 478 |
+| Reading a MiB | 621, 471 | 572, 461 |
+| `cp`, a MiB | 6,149, 3,641 | 2,436, 737 |
+
+**On idle cores an unbound caller still takes up to 3.3 times as long as a bound one,** and a lone unlink or cold read has gained nothing.
