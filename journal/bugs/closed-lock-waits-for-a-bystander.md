@@ -11,3 +11,5 @@ Rank 2. Breaks P43. Fixed, and never released. The case at level 4 is gone in re
 **Test.** `a_closed_files_lock_is_not_refused_while_a_bystanders_stores_are_saved`.
 
 **Cost.** The `close` waits for that commit.
+
+**Seen again, once.** That test failed on b389f41a at a load average of about 300, and then passed ten times. The likely cause is that the release took longer than the 0.25 s for which a conflict is tried again. That was not traced.
