@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use shoal_proto::{Caller, Errno, FileId};
 
 use super::OpenInode;
-use crate::types::unless_gone;
+use crate::types::{WHOLE_FILE, unless_gone};
 
 #[derive(Default)]
 pub struct Paged {
@@ -36,6 +36,10 @@ impl Paged {
         if all.insert(inode.file, Arc::downgrade(inode)).is_none() && all.len().is_power_of_two() {
             all.retain(|_, it| it.strong_count() > 0);
         }
+    }
+
+    pub fn may_be_dirty(&self) -> bool {
+        self.all().iter().any(|it| it.may_be_dirty(&WHOLE_FILE))
     }
 
     /// Before a lock ends. Whoever it lets in must find what was stored under it. Stores that cannot be saved are

@@ -24,19 +24,24 @@ impl File {
             outcome
         });
         // In this order, so that nothing is marked if nothing is to be saved.
-        join(save, self.mark_locks(&is_saved)).await.0
+        join(save, self.mark_locks(true, || !is_saved.load(Relaxed))).await.0
     }
 
-    async fn mark_locks(&self, is_saved: &AtomicBool) -> Result<(), Errno> {
+    /// Sets or clears the mark of this handle's locks, each only if that `is_wanted` in its turn.
+    pub async fn mark_locks(
+        &self,
+        is_ending: bool,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<(), Errno> {
+        let pid = if is_ending { FileLock::ENDING } else { 0 };
         let binding = self.bound();
         let locks = &binding.inode.locks;
         for owner in locks.held.owners(binding.handle) {
             let turn = locks.held.turn(owner).await;
             // The shard joins neighbours, so the mark could spread to a lock that stays.
             for lock in turn.only_through(binding.handle).unwrap_or_default() {
-                if !is_saved.load(Relaxed) {
-                    let marked = FileLock { pid: FileLock::ENDING, ..lock };
-                    locks.set(binding.asker(false), &turn, marked).await?;
+                if is_wanted() {
+                    locks.set(binding.asker(false), &turn, FileLock { pid, ..lock }).await?;
                 }
             }
         }
