@@ -12,4 +12,14 @@ Rank 2. Breaks P43. Fixed, and never released. The case at level 4 is gone in re
 
 **Cost.** The `close` waits for that commit.
 
-**Seen again, once.** That test failed on b389f41a at a load average of about 300, and then passed ten times. The likely cause is that the release took longer than the 0.25 s for which a conflict is tried again. That was not traced.
+## The twin's release came late
+
+**How it showed.** The test failed once in a full run, at a load of 280 on 32 cores. A script like it was then refused in 7 of 567 rounds, as often before the second redesigns of 0.6 as after them.
+
+**Cause.** A lock was marked as ending only at its handle's second release. The twin's release queues behind the kernel's write-backs of the bystander's pages. The daemon's log of three refusals shows it 250 to 360 ms after the descriptor's, behind 43 to 58 writes.
+
+**Fix.** On a node that may have dirty pages, the descriptor's release marks the locks, and waits for the twin's queue. If the twin's release was not in it, a mapping keeps the locks, and the mark is cleared.
+
+**Check,** by hand. With `strace` delaying each read of the twin's requests by 0.4 s, 13 of 13 rounds were refused before the fix, and none of 10 after it. No test forces that order.
+
+**Left.** The descriptor's release, and the mark, must still reach the shard within 250 ms.
