@@ -53,3 +53,8 @@ What remains in Shoal is flat. On the gathering thread the kernel takes a quarte
 
 At full scale, on other machines than before, analysis alone then took 12,000 to 13,000 packets a second and 1.4 cores of a server with two leads, where it had taken 17,000 and 1.65. Beside a checkpoint two thirds of the gathering thread's work was gone: lookups were backed up, or had gone back to TCP.
 That build sent a lookup again after a fixed 250 ms, which doubles the lookups of a server that is further behind. The wait now follows the server's answers. That has not run on separate machines.
+
+### Beside a starved server
+
+**The question for separate machines:** do datagrams help the starved server, or did they worsen analysis's p99 at full scale? Eight servers can tell, if a program of higher priority takes 55% of one server's cores throughout.
+One build (62353e07) runs with and without datagrams, in turn. Without, the servers' UDP port is taken before they start.
