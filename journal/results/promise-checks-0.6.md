@@ -47,3 +47,30 @@ The judge learned those two limits after the runs, but still blames such an `EAG
 | The doctored record has a second holder | It stands. The old case could yield a legal record. The new one never does, and the judge of locks is unchanged. |
 
 **Not tried:** upgrades, restores, full disks, losses of power, and scale.
+
+## After the second redesigns
+
+**No run lost confirmed data, and the new loads broke no promise. One small fault is new, and open.** A model that wrote none of the code added three loads, and eight doctored records, which were all caught.
+
+- **Rows of unlinks** over files, symlinks, directories and missing names, while other mounts make, stat and list them. One order must explain each batch. No count confirmed that the kernel was shown placeholders.
+- **Lookups at leisure,** every 5 to 50 ms on a fourth mount, while the others change those files. That mount sent 880 to 2,390 datagrams a run. The cuts are by address, so they hit datagrams too, and further spells drop only those.
+- **Two readers of the change feed,** one amid the faults and one after all nodes were killed. Each must get every confirmed change of two loads. None had a gap.
+
+| commit | seed | kind | calls | faults | breaks beside the known issues |
+|---|---|---|---|---|---|
+| a draft on 178b14f3 | 700 | only the new loads | 23,035 | 0 | None. A wrong firewall rule of the check's ended its drops of datagrams early. |
+| the same | 701 | plain | 615,452 | 16 | None |
+| unknown | 702 to 704 | all three kinds | 0 | 0 | They could not start: the program was a stale copy with no `changelog`. |
+| the draft | 705 | five replicas, two pools | 346,078 | 20 | None |
+| b389f41a | 706 | plain | 235,671 | 16 | Three `ENOSPC`s, when the machine's disk was full. Just before one, `fstat` gave size 0 for a file whose writes were refused. |
+| b389f41a | 707 | preloaded | 242,478 | 18 | None |
+| b389f41a | 708 | five replicas, two pools | 633,779 | 25 | The check's mistake: a program wrote one name twice, and the file rightly had the second write. Those names are now unique. No second model has read that change. |
+| 62353e07 | 709 | plain | 525,515 | 11 | **An old access time (P26), once** |
+
+**The access time.** One mount sets a file's times, and another reads the file. The first then shows the old access time for 0.15 to 0.53 s. That took under 0.05 s on eec2ec36, and under 0.02 s on release 0.5 (12 tries each).
+Access times recall no lock, so a mount that has cached the file hears of them with its next lease. After a `stat`, release 0.5 lags as long. The likely cause is 1d997de6, by which a session keeps the attributes that it has set.
+
+**The known issues** showed in every full run: the offset after an append, locks on directories, a new owner's `fchmod`, and `sendfile` and its kin. Five runs had an old `getcwd` beside a fault, and three a closed writer's `EIO`. They were matched by their triggers.
+`shoal purge` never gave `EAGAIN`, and one succeeded after 136 s of failovers. Other calls took over 60 s only in 707 and 708, up to 71 s, where a killed mount was followed by a silent one. The load average was 25 to 320.
+
+**Not tried:** limits and totals of jobs, several networks, the feed's gaps and projects, `fid2path`, upgrades, restores and scale.
