@@ -47,7 +47,7 @@ Each build ran once, with four checkpoints. The cells are of three quiet stretch
 | Analysis's p99 during them, ms | 552, 210, 408, 411 | 875, 382, 654, 522 |
 
 **The machine saves an eighth, and Shoal's own process nothing.** The closes and the p99 were worse, in a run whose hosts withheld up to twice as much from the worst server. So no gain in the close is shown.
-We keep them for the starved server, which sets the close: with two cores left, it has 0.9 for the checkpoint where it had 0.75.
+We kept them for the starved server, which sets the close: with two cores left, it has 0.9 for the checkpoint where it had 0.75. [That did not hold](#beside-a-starved-server).
 
 What remains in Shoal is flat. On the gathering thread the kernel takes a quarter, the tree of cache locks 9%, and the recent rows 5%. Nothing else has over 4%.
 
@@ -58,3 +58,13 @@ That build sent a lookup again after a fixed 250 ms, which doubles the lookups o
 
 **The question for separate machines:** do datagrams help the starved server, or did they worsen analysis's p99 at full scale? Eight servers can tell, if a program of higher priority takes 55% of one server's cores throughout.
 One build (62353e07) runs with and without datagrams, in turn. Without, the servers' UDP port is taken before they start.
+
+Release 0.5 ran once between them. Our limit cut it off in its fourth round, so it has no p99. There was no deletion, and the echo took 0.41 to 0.86 s.
+
+| | slowest close of each round, s | median | analysis's p99 during them, s |
+|---|---|---|---|
+| With datagrams | 4.03, 2.86, 2.88, 3.62; 3.23, 2.63, 2.94, 3.69 | 3.09 | 0.4 to 2.8 |
+| Without | 3.28, 3.05, 2.57, 2.83; 3.17, 2.75, 3.66, 3.61 | 3.11 | 0.4 to 2.2 |
+| Release 0.5 | 9.1, 8.8, 9.4 | 9.1 | |
+
+**Datagrams change neither the close nor the p99 here, so our reason for keeping them was wrong.** Their gain is in CPU alone. Against release 0.5 the whole build has a third of the time in this case, which has one starved server where the full scale had six.
