@@ -11,15 +11,12 @@ use rustix::fs::{Mode, OFlags, openat};
 use shoal_bench::door::Mount;
 use shoal_bench::op::Op;
 use shoal_bench::program::Program;
-use shoal_proto::timeouts::SHORT_LEASE;
 use shoal_testkit::{TestCluster, cluster, hold};
 
 use super::far::FarMount;
 
 /// A busy machine, or a lease that lapses, can only add to a count. So the lowest is the true one.
 const MOST_TRIALS: u32 = 12;
-/// What one lapse of the leases may add.
-const TRIPS_PER_LAPSE: u32 = 5;
 pub const RANKS: usize = 21;
 const BYTES: [u8; 4096] = [7; 4096];
 
@@ -42,33 +39,27 @@ impl Stage {
 
     /// Expects all `ranks` to have saved within so many round trips.
     /// Before each run, `prepare` is given each rank's path on the other node.
-    /// A machine so slow that every trial outlasts a lease cannot show the true count, and is allowed for the lapses.
     fn expect(
         &self,
         (title, ranks, most): (&str, usize, u32),
         prepare: fn(&Path),
         save: impl Fn(&Place) + Sync,
     ) {
-        let (mut quickest, mut fewest) = (Duration::MAX, u32::MAX);
-        for trial in 1..=MOST_TRIALS {
+        for trial in 1.. {
             let name = format!("{title}.{ranks}.{trial}");
             let [here, there] = [0, 1].map(|it| self.cluster.mount(it).join(&name));
             fs::create_dir(&here).unwrap();
             (0..ranks).for_each(|rank| prepare(&there.join(rank.to_string())));
-            let (dir, began) = (hold(&here), Instant::now());
+            let dir = hold(&here);
             let trips =
                 self.count(ranks, |it| save(&Place { dir: &dir, path: here.join(it.to_string()) }));
-            (quickest, fewest) = (quickest.min(began.elapsed()), fewest.min(trips));
-            println!("{ranks} ranks, {title}: {trips} round trips in {:?}", began.elapsed());
+            let outcome = format!("{ranks} ranks, {title}: {trips} round trips");
+            println!("{outcome}");
             if trips <= most {
                 return;
             }
+            assert!(trial < MOST_TRIALS, "{outcome}");
         }
-        let lapses = quickest.div_duration_f32(SHORT_LEASE) as u32;
-        assert!(
-            fewest <= most + lapses * TRIPS_PER_LAPSE,
-            "{ranks} ranks, {title}: {fewest} round trips"
-        );
     }
 
     fn count(&self, ranks: usize, save: impl Fn(usize) + Sync) -> u32 {
