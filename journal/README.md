@@ -37,7 +37,7 @@ Each page names its commit. [docs/results](../docs/results/README.md) has the la
 | | speed | reliability |
 |---|---|---|
 | Release 0.6 | | [The changed tests and scripts](results/changed-tests-0.6.md), [the promise checks](results/promise-checks-0.6.md), [the last checks of the cures](results/last-checks-of-the-cures.md) |
-| Release 0.4 | [Full scale](results/full-scale-0.4.md), [one machine](results/one-machine-0.4.md), [everyday programs](results/programs-0.4.md) | [The independent checks](results/reliability-0.4.md), [long runs at a1be90ae](results/long-runs-at-a1be90ae.md), [the last runs](results/last-runs-0.4.md) |
+| Release 0.4 | [Full scale](results/full-scale-0.4.md), [one machine](results/one-machine-0.4.md), [everyday programs](results/programs-0.4.md), [an old file system](results/age-0.4.md) | [The independent checks](results/reliability-0.4.md), [long runs at a1be90ae](results/long-runs-at-a1be90ae.md), [the last runs](results/last-runs-0.4.md) |
 | Release 0.3 | [Full scale](results/full-scale-0.3.md), [what its fixes cost](results/costs.md) | [The independent check](results/reliability.md), [the project's own checks](results/release-checks.md), [runs up to 269e184](reliability-at-269e184.md), [10,000 seeds](seeds-at-b33fa286.md) |
 | Release 0.2 | [The checkpoint at full scale](results/checkpoint.md), [hard cases](results/hard-cases.md), [one machine](results/one-machine.md), [a short IO500](results/io500.md) | [At 6a5fffc](reliability-at-6a5fffc.md) |
 | Earlier commits | [Performance runs](performance-runs.md), [full scale before write locks](full-scale-first.md), [the cost of write locks and credit](full-scale-again.md), [full scale before packs](full-scale-second.md), [bytes at half scale](bytes-at-half-scale.md) | [Fault runs](fault-runs.md), [xfstests](xfstests.md), [other projects' suites](outside-suites.md) |

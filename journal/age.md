@@ -79,7 +79,7 @@ A directory of 2,000 names has 16 stripes on both clusters. It still took two to
 
 ## Sixty million names
 
-`benchmarks/age.py` makes a tree of projects, with directories of 25, 500 and 100,000 names. [The results](../docs/results/README.md#an-old-file-system) have the figures. Each server's table took 10 GiB, of which 2 were not file data.
+`benchmarks/age.py` makes a tree of projects, with directories of 25, 500 and 100,000 names. [The results](results/age-0.4.md) have the figures. Each server's table took 10 GiB, of which 2 were not file data.
 
 - **The fill was stopped after nine minutes,** at about 110,000 names a second. 64 of 94 projects had been begun. Over a million draws from the first 55 all found their file. We had expected 400,000 a second, and did not find out what limits it. No leader changed.
 - **The 100 checkpoints of 21,000 ranks ran beside the fill, and had not ended after eight minutes.** Their number is not known. At least one took over 10 s there, as one job among 320.

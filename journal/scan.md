@@ -79,7 +79,7 @@ A release build spent 11 to 15 µs on each name, nearly all on the shards' threa
 
 On a machine with a load average near 200, `du` of a million names took 9.5 and 9.8 s with it, and 22 s without in one run. The servers' CPU was 14 µs a name against 18.5. Earlier that hour the old code had taken 12.5 s and 15 µs, so the gain is not well measured.
 
-On an idle machine `du` now [meets the mark](../docs/results/README.md#an-old-file-system) over a whole tree. One project of a million names took 2.0 to 2.1 s, and 2.5 s from cold tables. The old code's turn there failed, so it has no figure.
+On an idle machine `du` now [meets the mark](results/age-0.4.md) over a whole tree. One project of a million names took 2.0 to 2.1 s, and 2.5 s from cold tables. The old code's turn there failed, so it has no figure.
 **Wrong guess:** that batches would halve the CPU. It was 14 to 17 µs a name there, or three cores of each server. The gain is that the reads run side by side, and off the shard's thread. A checkpoint beside such a scan has not been timed.
 
 ## An independent check

@@ -13,7 +13,7 @@ So only the older builds' first turn and release 0.4's second were nearly undist
 
 ## The plain checkpoint
 
-Each row had a new cluster in each turn, with [these commands](../../docs/results/README.md#one-machine). A cell has three rounds, as slowest create/slowest close in seconds.
+Each row had a new cluster in each turn, of 8 metadata servers and 3 object servers. 100,800 ranks of 4 KiB ran on 4,800 clients, with `--rounds 3 --pause 2 --workers 12`. A cell has three rounds, as slowest create/slowest close in seconds.
 A `g` marks a round in which a worker of the generator was busy for 80% of the time; cbfab18 does not report that. Every file was read back, with no error.
 
 | | turn 1 | turn 2 | turn 3 |

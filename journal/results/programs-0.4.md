@@ -110,7 +110,8 @@ The list now stays at the first name that is not cached. With development builds
 
 ## mdtest and ior
 
-A release build of 29d9261d ran [these loads](../../docs/results/README.md#mdtest-and-ior) on another machine of 32 cores, with Linux 7.3. The machine was otherwise idle.
+A release build of 29d9261d ran with 8 mounts and 32 ranks on another machine of 32 cores, with Linux 7.3. The machine was otherwise idle.
+Each rank made 200 files in one directory, or 50 on CephFS. ior ran with `-w -r -e -C`, and either `-F -t 1m -b 24m` or 300 records of 47,008 bytes a rank, or 100 on CephFS. No cache was dropped.
 
 | a second | Shoal, preloaded | Shoal, plain mounts | MooseFS 3.0 | CephFS 16, by FUSE |
 |---|---|---|---|---|
@@ -139,3 +140,26 @@ A first try ran beside the test suite, and met our time limit in its third turn.
 | One shared file, MiB: read | 1072, 679 | 966, 1066 | 316, 350, 475 | 125, 208, 358 |
 
 `shoal rm -r` was not timed again. It last took [7 to 8 s](one-machine.md#removing-a-checkpoint) for 400,000 files, against a target of 5 s.
+
+## IO500
+
+**This is no valid submission:** each phase stopped after 10 s, where the rules ask for 300. One run of 29d9261d had all servers on one machine's disk, and dropped no cache. The scores were 2.21 plain and 2.95 preloaded.
+
+| phase | plain | preloaded | |
+|---|---|---|---|
+| `ior-easy-write` | 0.685 | 0.737 | GiB/s |
+| `mdtest-easy-write` | 2.28 | 4.06 | kIOPS |
+| `ior-hard-write` | 0.683 | 0.261 | GiB/s |
+| `mdtest-hard-write` | 1.5 | 1.63 | kIOPS |
+| `find` | 194 | 359 | kIOPS |
+| `ior-easy-read` | 1.86 | 1.84 | GiB/s |
+| `mdtest-easy-stat` | 4.35 | 17.1 | kIOPS |
+| `ior-hard-read` | 1.43 | 1.51 | GiB/s |
+| `mdtest-hard-stat` | 5.17 | 19.3 | kIOPS |
+| `mdtest-easy-delete` | 2.14 | 5.17 | kIOPS |
+| `mdtest-hard-read` | 3.41 | 5.53 | kIOPS |
+| `mdtest-hard-delete` | 1.86 | 5.02 | kIOPS |
+
+```sh
+STONEWALL_S=10 IOR_GIB=12 benchmarks/io500.sh target/release/shoal NEW_DIR PATH/TO/io500 [target/release/libshoal_preload.so]
+```
