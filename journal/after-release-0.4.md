@@ -31,7 +31,7 @@ Clients, tools and relays no longer ask whether level 4 is active, and send noth
 
 The fix for `old-library-shows-rdev` went: only the preload library of 0.3 showed that bug, and 0.5 does not serve it.
 
-**The bugs of a cluster that mixes 0.3 and 0.4 are not cured by this.** A site on 0.3 still has to pass through 0.4, whose code cannot change. [The changelog](../CHANGELOG.md#upgrade-from-04) tells how to avoid them.
+**The bugs of a cluster that mixes 0.3 and 0.4 are not cured by this.** A site on 0.3 still has to pass through 0.4, whose code cannot change. [The changelog](earlier-releases.md#upgrade-from-03) tells how to avoid them.
 
 ## Tests that the cures have left weaker
 
