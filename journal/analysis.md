@@ -1,6 +1,6 @@
 # Analysis: fewer requests for each path
 
-**In force.** But a shard's queue for lookups is now one of [each job's queues](credit.md).
+**In force.** But a shard's queue for lookups is now one of [each job's queues](credit.md), and most lookups [are answered between turns](reads.md).
 
 **Problem.** 2,000 clients offer 200,000 stats and opens a second over a million files at depth 4.
 At the [baseline](baseline.md) that took 3.1 requests an operation: 620,000 a second, each in a

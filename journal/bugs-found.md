@@ -1,5 +1,7 @@
 # Bugs planted, and bugs found
 
+**A record, and no decision.** It is of an earlier release.
+
 Two lists: the bugs that we planted to see whether the [checks](../testing/README.md) can fail, and the real ones that were found up to
 80c1e88. Later ones are told with their cures: [write locks](write-locks.md), [their check](model-check.md), [eviction](eviction.md), [extents](extents.md),
 [outages](outages.md), [frames](frames.md), [divergence](divergence.md), [full disks](full-metadata.md), [local users](local-users.md),

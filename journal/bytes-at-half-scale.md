@@ -1,5 +1,7 @@
 # A checkpoint's bytes, at f17c8d1
 
+**A record, and no decision.** It is of an earlier release.
+
 Virtual machines, whose network and disks cost their own CPU, and whose speeds differ by up to a factor of two. Clients have 21 ranks. Each figure is of one run.
 Those marked † are of a build just before, which differed in how repair treats a silent server, and lacked a few unrelated changes.
 

@@ -1,6 +1,6 @@
 # What a close costs a metadata server
 
-**In force.** But work that is put off now [falls due by size](put-off-work.md), and not by the clock.
+**In force.** But work that is put off now [falls due by size](put-off-work.md), and not by the clock, and small files' bytes [stay in the log](values.md).
 
 **Problem.** At full scale the slowest close was over 3 s in a fifth of the rounds, and the tail was
 whichever server its host starved of CPU. So we counted what a server does *between the barrier and the

@@ -1,6 +1,6 @@
 # A shard does not wait for its disk
 
-**In force.**
+**In force.** But small files' bytes now lie [in the log's files](values.md), and not in blobs.
 
 **Problem.** A shard's one thread read each cold row from RocksDB itself. So a server read cold files one at a time for each shard, at a fifteenth of what its disk gives to 32 readers, and creates waited behind them.
 

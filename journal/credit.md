@@ -1,6 +1,6 @@
 # Classes and credit
 
-**In force in part.** Classes, fair queueing and credit stand. A job's data no longer waits for all its creates, but by [a narrower rule](who-goes-first.md#the-rule).
+**In force in part.** Classes, fair queueing and credit stand. A job's data no longer waits for its creates, since that head start [was deleted](around-a-slow-server.md).
 
 **The problem.** Six mechanisms guessed from the shape of traffic whether a checkpoint was on: storm, crowd, gate,
 invitation, pass and `Weather`. Each had cured one missed figure ([data in the creates' way](invitations.md),

@@ -1,5 +1,7 @@
 # Fault runs, up to 80c1e88
 
+**A record, and no decision.** It is of an earlier release.
+
 Every run of the fault harness and the simulator that was recorded before writes were [locked by range](write-locks.md), the
 failures too, as it was written down then. "The latest check" is that of 80c1e88. [How the checks work](../testing/README.md),
 [the bugs that they found](bugs-found.md) and [the present results](results/reliability.md) have pages of their own.

@@ -1,5 +1,7 @@
 # The check of write locks and credit
 
+**A record, and no decision.** It is of an earlier release.
+
 Somebody who had written none of the file system listed its promises, read the judges, and ran them, on three commits in turn.
 [Packs, quotas and upgrades](last-round-check.md) came later, and had a check of their own.
 

@@ -1,5 +1,7 @@
 # The leads that came with the first bugs
 
+**A record, and no decision.** It is of an earlier release.
+
 The reviews of ff69997 also listed things that were only read, or seen once. This is what became of each. Those that were no bug have their evidence under [No bugs](leads.md#no-bugs).
 
 | lead | outcome |

@@ -1,6 +1,6 @@
 # Floods of changes
 
-**In force.**
+**In force.** Its last section is outdated: reads now have [a way of their own](reads.md).
 
 **The problem.** With [fair queueing](credit.md#turns-are-not-fair) a checkpoint still took 5 to 11 times its quiet time beside another
 job's creates, and a lone `mkdir` had a p99 of 200 ms or more. The queues order only the time that a leader's thread spends taking a request in.

@@ -1,6 +1,6 @@
 # Deleting must free a full metadata disk
 
-**In force.**
+**In force.** But small files' bytes now lie [in the log's files](values.md), whose room a sweep frees. What it says of blobs holds only below level 6.
 
 **The problem.** From the customer's measurements of c160246: with the metadata disks full of small files and half of those deleted, three clusters
 of three took no create for 120 s. RocksDB frees a blob only in a compaction, writes start compactions, and a full shard refuses writes. Our collector even waited for

@@ -1,5 +1,7 @@
 # What write locks, credit and the rest cost the checkpoint
 
+**A record, and no decision.** It is of an earlier release.
+
 **Problem.** Each change had been timed alone, and each had looked like noise. We timed their sum against c160246, and it is not noise.
 **The checkpoint of library clients had become slower.** On one machine the cause was [the client's CPU](#the-cause); on separate machines it was mostly their noise.
 

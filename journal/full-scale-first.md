@@ -1,5 +1,7 @@
 # Full scale, at e66f3d0
 
+**A record, and no decision.** It is of an earlier release.
+
 **Every figure here is of commit e66f3d0**, which is older than write locks, classes and credit, small coded objects and standing
 down. Another page has
 [other commits' runs](performance-runs.md), with scaling, large files and one machine.

@@ -1,5 +1,7 @@
 # The check of packs, quotas, cached readers and upgrades
 
+**A record, and no decision.** It is of an earlier release.
+
 Somebody who had written none of it read the new code against the promises, and then ran every check. [The results](reliability-at-6a5fffc.md) have their own page.
 
 ## Found by reading

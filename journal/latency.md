@@ -1,6 +1,6 @@
 # The latency of a lone change
 
-**In force.**
+**In force in part.** The quicker way of a change stands, and [a later page](lone-changes.md) adds to it. A mount's creates now [go side by side](creates-side-by-side.md), so nothing is looked up ahead for them, and the preload library [makes no file](socket-makes-nothing.md).
 
 **Problem.** A checkpoint shares every wake-up and sync among hundreds of creates. mdtest does not: a
 mount has one change in flight in a directory, so its rate is a latency, 1.7 ms. That left us behind

@@ -1,5 +1,7 @@
 # Leads
 
+**A record, and no decision.** [The open bugs](bugs/open.md) are the present list.
+
 Each of these was only read, or seen once. None has a test yet. Each wants a reproduction and then a cure, or the evidence that it is no bug.
 
 ## In the fixes of release 0.3

@@ -1,5 +1,7 @@
 # Limits that were written down in place of a cure
 
+**A record, and no decision.** It is of an earlier release.
+
 Fourteen commits answered a failing run with a sentence in the documents. This is what has become of each. One that stays is a [known issue](../docs/known-issues.md), and narrows no promise.
 
 | commit | the limit | now |

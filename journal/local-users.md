@@ -1,6 +1,6 @@
 # Local users
 
-**In force.** But the socket [no longer makes or opens a file](socket-makes-nothing.md).
+**In force.** But the socket [no longer makes or opens a file](socket-makes-nothing.md), and programs outside the daemon's PID namespace [are refused](callers-in-doubt.md).
 
 **The problem.** One daemon serves every user of a node, and it trusted them. From the customer's measurements of c160246:
 a stranger watched a 0700 directory and connected to a 0600 socket; a process whose name was not UTF-8 lost its groups; a

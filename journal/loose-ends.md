@@ -1,5 +1,7 @@
 # Loose ends of eviction and silent writers
 
+**A record of a review,** of an earlier release. [The open bugs](bugs/open.md) have what is still wrong.
+
 [A second reading](second-reading.md) and [a check](final-check.md) had left a list of narrow cases. Most had been written down as limits. Here is what became of them.
 
 ## An audit that overtook a commit

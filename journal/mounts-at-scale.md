@@ -1,6 +1,6 @@
 # 19,200 mounts in under two seconds
 
-**In force in part.** A mount still spares the requests that this page cuts. The head start now follows [another rule](who-goes-first.md#the-rule).
+**In force in part.** A mount still spares the requests that this page cuts. Its creates now [go side by side](creates-side-by-side.md), and the head start [was deleted](around-a-slow-server.md).
 
 **The problem.** With every client [like a mount](like-mount.md) and 240 of them real, the slowest create took 2.37 to 3.40 s at 2b759f7.
 The kernel makes a mount's 21 creates one after another, so each has a packet to itself, and whatever else a mount sends in that time delays all the rest.

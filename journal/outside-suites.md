@@ -1,5 +1,7 @@
 # Other people's tests
 
+**A record, and no decision.** It is of an earlier release.
+
 ## Parallel I/O
 
 The docs once said that parallel HDF5 and MPI-IO work across mounts. They lost data, and the claim was taken back (728c4a4). Before making it

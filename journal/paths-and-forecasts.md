@@ -1,6 +1,6 @@
 # The round trips before a checkpoint's first create
 
-**In force.**
+**In force.** The forecast was [weighed again, and stays](change-costs.md#the-forecast-stays).
 
 **Problem.** After a pause every lease has lapsed, and a client walked its path one name at a time. It then sent one create to find out whether the directory had split, and waited for the split. The studies of release 0.3 put the walk at 0.04 to 0.14 s of the slowest create at depth 9, and the split at 40% of it.
 

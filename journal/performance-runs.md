@@ -1,5 +1,7 @@
 # Performance runs, up to 80c1e88
 
+**A record, and no decision.** It is of an earlier release.
+
 Every figure that was recorded before [classes and credit](credit.md) and [small coded objects](packing.md), as it was written down then,
 with the targets of that time. [docs/results](../docs/results/README.md) has the present ones.
 

@@ -1,6 +1,6 @@
 # Removing a checkpoint, and purging what nobody uses
 
-**In force in part.** The shard still judges each file at its removal. Only a caller with `CAP_SYS_ADMIN` removes over the socket, and others [go through the kernel](socket-makes-nothing.md#a-purge-through-the-kernel).
+**In force in part.** The shard still judges each file at its removal. Only a caller with `CAP_SYS_ADMIN` removes over the socket, and others [go through the kernel](socket-makes-nothing.md#a-purge-through-the-kernel). For `CAP_SYS_ADMIN` the shards now [drain a directory](draining.md) by themselves.
 
 **Problem.** `rm -rf` of 400,000 files takes minutes, because the kernel allows one unlink at a time in a directory. And the purge that we
 documented, `find -atime | xargs rm`, judged a file long before it removed it, and could not see that it was open.

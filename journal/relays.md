@@ -1,6 +1,6 @@
 # Relays: how a request finds its shard
 
-**In force in part.** Requests still go by relays, which repeat them and linger. Their pacing of data gave way to [credit](credit.md).
+**In force in part.** Requests still go by relays, which repeat them and [linger longer](packets.md). Their pacing of data gave way to [credit](credit.md).
 
 **Problem.** A client's 21 creates go to about 16 of 32 servers. Sent directly, a checkpoint is
 300,000 packets each way, and a server answers about 25,000 a second (from the customer's notes, not

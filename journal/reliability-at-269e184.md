@@ -1,5 +1,7 @@
 # The recorder's runs up to 269e184
 
+**A record, and no decision.** It is of an earlier release.
+
 These came before [the present results](results/reliability.md), which tell of the recorder. The builds were optimised debug ones.
 
 In their order, from before the fixes on. *All* has every load and draws from every fault, and *kills* only kills. *Starved* has starved threads and four loads on shared files.

@@ -1,5 +1,7 @@
 # Reliability at 6a5fffc
 
+**A record, and no decision.** It is of an earlier release.
+
 This was the page of results until [95 bugs](bugs/README.md) were found in ff69997. It began with "No run lost data". **We take that back as a claim about Shoal:** these runs
 saw no loss, but many of those bugs lose saved data, and these checks missed them. [The present results](results/reliability.md) have their own page.
 

@@ -1,5 +1,7 @@
 # Reading for what the simulator cannot reach
 
+**A record of a review,** of an earlier release. [The open bugs](bugs/open.md) have what is still wrong.
+
 **Problem.** The simulator and the fault runs pass thousands of times, but they use small messages,
 well-behaved clients, minutes of time and, in the simulator, no kernel. So the protocols were read
 line by line with three questions: what is the largest this can be, what if the sender is hostile,

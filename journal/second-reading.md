@@ -1,5 +1,7 @@
 # A second reading
 
+**A record of a review,** of an earlier release. [The open bugs](bugs/open.md) have what is still wrong.
+
 **The problem.** Eviction, extents, former owners, digests, standing down and the mount's guards were each written and tested by one
 person, as were the changes to the tests that judge them. So somebody who wrote none of it read it, asking of each argument
 what it takes for granted. This is [the first review](review.md)'s method, in less time: nearly all of it was reading.

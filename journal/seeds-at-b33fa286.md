@@ -1,5 +1,7 @@
 # 10,000 new seeds, at b33fa286
 
+**A record, and no decision.** It is of an earlier release.
+
 All 10,008 passed in one run of a release build: 834 of each of the twelve families, from its 40,000th.
 
 ```sh

@@ -1,6 +1,6 @@
 # A mount in a checkpoint
 
-**In force in part.** The daemon still looks ahead for threads that queue. The gate, and the queue for lone changes, gave way to [credit and classes](credit.md).
+**In force in part.** A mount's creates now [go side by side](creates-side-by-side.md). The daemon still looks ahead for threads that queue to unlink, rename or make a directory. The gate, and the queue for lone changes, gave way to [credit and classes](credit.md).
 
 **The problem.** At full scale, 240 real mounts took 2.28 to 2.59 s to the slowest create, where library
 clients took under 1.2. The kernel makes a mount's 21 creates one after another.

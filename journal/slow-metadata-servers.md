@@ -1,6 +1,6 @@
 # Slow metadata servers
 
-**In force.**
+**In force.** Within a burst, [the planner](one-planner.md) acts before these verdicts come.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The mounts that came late
 
-**In force in part.** The changes to the generator and the client stand. The head start now follows [another rule](who-goes-first.md#the-rule).
+**In force in part.** The changes to the generator and the client stand. A mount's creates now [go side by side](creates-side-by-side.md), and the head start [was deleted](around-a-slow-server.md).
 
 **The problem.** With every client [like a mount](mounts-at-scale.md) and 240 of them real, 6a11370 took 3.89, 1.80 and 3.02 s to the slowest create,
 with 99% done by 2 s. 4b3487a had taken 1.88, 1.58 and 1.51 s on other machines. We suspected the real mounts, one relay, and the commits between the two.

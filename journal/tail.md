@@ -1,6 +1,6 @@
 # The last hundred creates
 
-**In force in part.** Its finding stands: the tail is the slowest machine. The gate that it tunes gave way to [credit](credit.md), and the sparing of a slow follower was taken out.
+**In force in part.** Its finding stands: the tail is the slowest machine. The gate that it tunes gave way to [credit](credit.md). The sparing of a slow follower was taken out, and has [returned in another form](around-a-slow-server.md).
 
 **The problem.** At full scale 99% of the creates were durable after 0.7 s, and the slowest after 0.9 to
 1.5 s. Between the two they came in ones and twos. The slowest is the number that matters, so a

@@ -1,5 +1,7 @@
 # xfstests
 
+**A record, and no decision.** It is of an earlier release.
+
 The generic tests of xfstests (63a29724, December 2025) on 6e91bb5, with Linux 7.3, on one busy machine. [A later run](#before-release-04) is at the end.
 
 | generic tests | left out | skipped themselves | passed | failed | did not finish |

@@ -2,7 +2,7 @@
 
 Rank 4. Breaks P168. Partly fixed.
 
-**How it showed.** CI refused a submission for `an_idle_client_sends_nothing_and_then_revalidates_a_shard_with_one_request`. `the_servers_count_the_same_requests` once had an extra `getattr`, and a test of preloaded listings failed one run in five beside other mounts. A reader of the tests (a model) named likely causes, and a dozen tests with the same weakness.
+**How it showed.** CI failed at `an_idle_client_sends_nothing_and_then_revalidates_a_shard_with_one_request`. `the_servers_count_the_same_requests` once had an extra `getattr`, and a test of preloaded listings failed one run in five beside other mounts. A reader of the tests (a model) named likely causes, and a dozen tests with the same weakness.
 
 **Cause.** The tests took a lease to last a second. Since release 0.4 it ends with its leader's own, after about 0.7 s or less, and its renewal begins 0.4 s before that. Stalling the test's process for 0.3 to 0.45 s failed the first test in 2 of 4 runs, with one renewal. Stalling the metadata servers failed none in six runs.
 Any mount in the machine's namespace clears the preload library's answers, so other tests' mounts disturbed the third.

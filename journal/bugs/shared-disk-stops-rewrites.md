@@ -1,6 +1,6 @@
 # Other programs' files kept a pool from getting its second parity
 
-Rank 3 (model-labelled). Fixed. Found by CI, which refused a submission for it.
+Rank 3 (model-labelled). Fixed. Found by CI.
 
 **How it showed.** `servers_are_added_and_drained_while_files_are_written_and_read` and `a_backup_stays_whole_when_its_pool_gets_a_sixth_server` never saw a healthy cluster after it had grown to six servers. Both had passed on the developers' machine.
 

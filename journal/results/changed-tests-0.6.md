@@ -1,5 +1,7 @@
 # Tests and scripts that release 0.6 has changed
 
+**A record, and no decision.**
+
 A model that wrote none of the cures read every changed test between 44b707c5 and the commit that added this page. It asked whether a decision needs the change, and whether the replacement is as strict. The verdicts are model-labelled. Every run was made once, on a busy machine.
 
 ## Scripts that require what a decision ends

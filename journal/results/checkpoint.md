@@ -1,5 +1,7 @@
 # The checkpoint at full scale, at b14a7f1
 
+**A record, and no decision.** It is of an earlier release.
+
 403,200 ranks on 19,200 clients each write 4 KiB, in one untuned directory. There were 76 virtual machines of 4 cores: 32 metadata servers, 24 object servers (three with
 a manager too) and 20 for the clients, with a round trip of 2 ms or more. Syncing and authentication were on. Another client read every file back, and no
 run had an error or a wrong byte. On each client machine:

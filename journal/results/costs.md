@@ -1,5 +1,7 @@
 # What the fixes cost
 
+**A record, and no decision.** It is of an earlier release.
+
 Release 0.3 mends [the bugs](../bugs/README.md) that reviews found in ff69997. No work was done to win speed back. Each bug's own page has its cost in full.
 
 ## Speed, at 83e82ec5

@@ -1,5 +1,7 @@
 # Release 0.3 at full scale
 
+**A record, and no decision.** It is of an earlier release.
+
 **Release 0.3 (ebdbdef6), from one run of the studies of release 0.3.** After a barrier, 403,200 ranks on 19,200 clients each create, write and close a 4 KiB file in one untuned directory.
 The targets are 2 s for the slowest durable close, and 1 s for the slowest create.
 

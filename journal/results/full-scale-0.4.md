@@ -1,5 +1,7 @@
 # Release 0.4 at full scale
 
+**A record, and no decision.** It is of an earlier release.
+
 **The question for separate machines:** does release 0.4 meet its targets with 19,200 clients, and how does it compare with release 0.3 on the same machines?
 That takes 32 metadata servers, 12 object servers and 20 machines of clients. One machine has the cores for a quarter of the clients, and cannot cut a server's power.
 

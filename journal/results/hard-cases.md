@@ -1,5 +1,7 @@
 # Hard cases at full scale, at 6a5fffc
 
+**A record, and no decision.** It is of an earlier release.
+
 The machines and the command are those of [the checkpoint](checkpoint.md). Clients are libraries, but beside analysis. Every checkpoint was read back, with no error and no wrong byte.
 With no fault, this commit's slowest create took 0.32, 0.33 and 0.49 s, and 0.33 to 0.82 s in ten rounds with cleaners. Like mounts it took 1.14, 1.11 and 1.11 s, and with preloaded ones 0.42, 0.44 and 0.38.
 

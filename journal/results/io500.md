@@ -1,5 +1,7 @@
 # IO500 on one machine
 
+**A record, and no decision.** It is of an earlier release.
+
 **This is not a valid submission,** and cannot be compared with the IO500's lists. A phase stopped after 10 s where the rules ask for 300, and `ior` wrote only 2 GiB and 0.7 GiB.
 The servers' disks were in memory (tmpfs), no cache was dropped, and a rank may have read through the mount that wrote. The machine of 32 cores was busy with other work, so the figures show little more than that every phase runs to its end.
 

@@ -1,5 +1,7 @@
 # The last checks of the cures of 0.6
 
+**A record, and no decision.**
+
 All ran on one machine at loads of 75 to 270, beside each other. Causes are model-labelled.
 
 ## The testers' scripts, on be30ec1e

@@ -1,5 +1,7 @@
 # The last runs of release 0.4
 
+**A record, and no decision.** It is of an earlier release.
+
 A model that wrote none of the code repeated [the long runs](long-runs-at-a1be90ae.md) and [the independent checks](reliability-0.4.md) on the last commits. Every run is listed.
 
 **No run broke a promise that it judged, and no script failed.** Four scripts cannot run, a fifth could not in one of two runs, and the simulator got through only 1,640 of 10,000 seeds. **No one commit had all the checks:**

@@ -1,5 +1,7 @@
 # Long runs at a1be90ae
 
+**A record, and no decision.** It is of an earlier release.
+
 That commit is some hours before the end of release 0.4. A model that wrote none of its code ran all of these side by side, on one machine of 32 cores with Linux 7.3.
 Other work kept the load average at 96 to 367. Every run is listed, and the builds are release builds unless a row says otherwise.
 

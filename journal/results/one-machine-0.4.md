@@ -1,5 +1,7 @@
 # Release 0.4's checkpoint on one machine
 
+**A record, and no decision.** It is of an earlier release.
+
 Release builds of cbfab18, release 0.3 (ebdbdef6) and release 0.4 (132a5cad) ran in three turns, on a virtual machine of 32 AMD EPYC cores that ran nothing else.
 **The machine's host held its cores back for much of the run.** The cores waited for the host this many seconds in all:
 

@@ -1,5 +1,7 @@
 # One machine, at 6a5fffc
 
+**A record, and no decision.** It is of an earlier release.
+
 One virtual machine with nothing else on it: 32 AMD EPYC cores, 125 GiB, one ext4 disk, Debian 12 and Linux 6.18. Servers and clients shared the cores, and all was measured
 in one sitting of 23 minutes. No checkpoint had an error or a wrong byte. Misses are in bold. Up to [everyday programs](#everyday-programs), each cluster was new, and made by
 

@@ -1,5 +1,7 @@
 # Release 0.4 under everyday programs
 
+**A record, and no decision.** It is of an earlier release.
+
 A release build of 4ecbc538 ran in three turns with ebdbdef6, MooseFS 3.0 and CephFS 16. One otherwise idle virtual machine had 32 AMD EPYC cores, Linux 6.18 and ext4. Shoal had 4 metadata servers and 6 object servers.
 The drivers are those of the studies of release 0.3. Each cell lists the turns.
 

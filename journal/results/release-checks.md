@@ -1,5 +1,7 @@
 # The project's own checks, at 83e82ec5
 
+**A record, and no decision.** It is of an earlier release.
+
 That commit has the last change to the product in release 0.3. Only tests and documents have changed since. [reliability.md](reliability.md) has the independent check, which failed once on this code.
 
 All ran side by side on one machine of 32 cores with Linux 7.3, mostly at load averages of 60 to 200.

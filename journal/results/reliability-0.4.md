@@ -1,5 +1,7 @@
 # The independent checks of release 0.4
 
+**A record, and no decision.** It is of an earlier release.
+
 The first check followed the bug fixes. [The second](#the-second-check-after-the-redesigns) followed the redesigns. [A third run](#what-the-second-check-left-out) covered what that left out. [The last check](#the-last-check-with-pools-backups-and-undelete) followed the new features.
 
 A model that wrote none of the code recorded programs' calls while nodes failed, and held the record against [the promises](../../testing/promises.md). It also ran the customer's script for each known bug.

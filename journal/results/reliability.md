@@ -1,5 +1,7 @@
 # Reliability
 
+**A record, and no decision.** It is of an earlier release.
+
 How [the promises](../../testing/promises.md) held up to 83e82ec, as checked by somebody who wrote none of the file system.
 [design/checking.md](../../testing/README.md) tells of the project's own checks.
 
