@@ -202,3 +202,8 @@ An analysis operation cost 117 µs at d29f521e. [Datagrams](packets.md) are the 
 | `cp`, a MiB | 6,149, 3,641 | 2,436, 737 |
 
 **On idle cores an unbound caller still takes up to 3.3 times as long as a bound one,** and a lone unlink or cold read has gained nothing.
+
+## Bids and datagrams, each by itself
+
+**The question for separate machines:** do bids shorten the close at full scale, or do their winners lengthen it? And do they, or datagrams, make analysis's p99 worse than release 0.5's?
+Eight servers with one starved could not tell: bids need many starved servers that change. One build with two switches runs checkpoints beside analysis, with all, without bids, and without datagrams, twice in turn.
