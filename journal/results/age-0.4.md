@@ -1,5 +1,7 @@
 # An old file system in release 0.4
 
+**A record, and no decision.** It is of an earlier release.
+
 **Release 0.4 (d6534664).** One virtual machine of 32 AMD EPYC cores ran three metadata servers and all clients. The tree had 56 to 65 million names, of which one in 45 had 4 KiB. The target is 94 million.
 Rates assume the lower count. Each figure is of one run, unless it has a range.
 
