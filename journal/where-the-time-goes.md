@@ -207,3 +207,19 @@ An analysis operation cost 117 µs at d29f521e. [Datagrams](packets.md) are the 
 
 **The question for separate machines:** do bids shorten the close at full scale, or do their winners lengthen it? And do they, or datagrams, make analysis's p99 worse than release 0.5's?
 Eight servers with one starved could not tell: bids need many starved servers that change. One build with two switches runs checkpoints beside analysis, with all, without bids, and without datagrams, twice in turn.
+
+The build was 7c9998f1, on 76 machines that were all within a fifth of each other in a speed test. None was chosen. Each row is a new cluster, in this order, with Fortran's calls under the target's load. Every file was read back, with no error.
+
+| | slowest close of each round, s | analysis's p99 during it, s | echo, s | elections |
+|---|---|---|---|---|
+| With all | 4.59, 3.21, 3.66, 3.54 | 4.8, 1.2, 2.0, 1.1 | 0.5 to 1.2 | 35 |
+| Without bids | 7.09, 7.55, 4.62, 4.63, 3.86 | 3.2, 4.4, 2.2, 2.9, 1.8 | 1.1 to 2.4 | 0 |
+| Without datagrams | 5.41, 2.81, 3.94, 3.88, 3.94 | 2.6, 0.6, 1.3, 1.1, 1.0 | 0.5 to 1.7 | 28 |
+| Without bids | 6.05, 4.18, 10.95, 4.73 | 4.3, 1.1, 6.0, 2.1 | 0.5 to 0.9 | 4 |
+
+A second run with all, and one of release 0.5, were lost: our script stopped the servers while the clients still ran.
+
+1. **Bids gain, and stay.** The median close is 3.9 s with them and 4.7 without, and the worst 5.4 and 11.0. The first run without had a worse echo, but the second had not. We had feared the opposite, from their winners' tails: a winner is still last in four of nine rounds.
+2. **Datagrams gain nothing in the close or the p99,** and may cost some of the p99. So they did not cause the earlier p99 of 4 to 20 s either. Only [their CPU](packets.md#lookups-as-datagrams) speaks for them.
+3. **A cluster's first round is its slowest** in three of four runs, though it has no deletion. Analysis has only just begun then, and its p99 is 0.9 to 2.3 s before the barrier.
+4. **The machines are nearly full.** With all, the median server spent 30% of its cores in Shoal and 36% outside it, and the median machine of clients 69% in all. The worst of each kind lost 40 to 48% to its host.
