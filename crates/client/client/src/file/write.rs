@@ -190,6 +190,10 @@ impl File {
             true => None,
             false => Box::pin(self.client.await_writers(&self.caller(), self.id())).await?,
         };
+        // That question may have brought word of an eviction, and is then answered in the next session.
+        if self.is_lost() {
+            return Box::pin(self.tell_by_sync(self.check())).await;
+        }
         let has_lost = self.learn_of_lost_writers(attr.as_ref());
         let is_untold = self.bound().inode.losses.foreign.lock().take_untold();
         if is_untold {

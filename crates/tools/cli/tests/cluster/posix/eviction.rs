@@ -267,6 +267,26 @@ fn a_lock_that_is_asked_for_before_the_mount_has_heard_of_its_eviction_goes_only
 }
 
 #[test]
+fn a_sync_from_which_the_mount_hears_of_its_eviction_tells_of_the_lost_lock() {
+    const SYNC: &str = "import fcntl, os
+fcntl.flock(file := os.open(input(), os.O_RDWR), fcntl.LOCK_EX)
+input('ready\\n')
+try: os.fsync(file)
+except OSError as error: print(error.errno)";
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "file");
+    fs::write(&there, "older").unwrap();
+    let mut holder =
+        Program::start(Command::new("python3").args(["-Ic", SYNC]), here.to_str().unwrap());
+    evict(&cluster, || {
+        fs::write(&there, "newer").unwrap();
+        holder.send("");
+        thread::sleep(Duration::from_millis(200));
+    });
+    assert_eq!(holder.finish(), format!("{EIO}\n"));
+}
+
+#[test]
 fn a_job_that_has_outlived_its_script_changes_nothing_once_their_flock_is_lost() {
     let cluster = cluster!(mounts: 2);
     let job = "read go; touch early; exec 3>&-; touch late; ls early late";
