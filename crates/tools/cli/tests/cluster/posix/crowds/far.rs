@@ -1,12 +1,13 @@
 //! A mount that reaches its metadata servers through a proxy, which delays all that passes.
 
 use std::fmt::Display;
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -18,14 +19,17 @@ use crate::posix::{Daemon, fixture, remount_by};
 /// Work that passes from thread to thread can slip through one look.
 const CALM_LOOKS: u32 = 3;
 const LOOK_PERIOD: Duration = Duration::from_millis(2);
-/// On a machine that is never calm, leases would lapse.
-const LONGEST_WAIT: Duration = Duration::from_millis(150);
+/// For a machine that is never calm.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// In the place of the cluster's first mount.
 pub struct FarMount {
     link: Arc<Link>,
     metrics: SocketAddr,
     daemon: Daemon,
+    /// Its byte numbers the spell in which the mount's clocks crawl, or is zero.
+    spell: File,
+    spells: AtomicU8,
 }
 
 #[derive(Default)]
@@ -62,16 +66,28 @@ impl FarMount {
         let ports = Vec::from_iter(servers.map(|server| {
             (format!("FAR_{}_{}", server.ip(), server.port()), proxy(&link, server).to_string())
         }));
-        let node = cluster.node("mount0");
+        let (node, spell_path) = (cluster.node("mount0"), cluster.scratch("spell"));
+        let spell = File::create(&spell_path).unwrap();
+        spell.set_len(1).unwrap();
         let daemon = remount_by(cluster, "rw", |plain| {
             // Only the node's own configuration has it serve metrics.
             let (mut mount, shared) = (Command::new(plain.get_program()), cluster.config());
             mount.args(
                 plain.get_args().map(|it| if it == shared { node.config.as_ref() } else { it }),
             );
-            mount.env("LD_PRELOAD", library).envs(ports).spawn()
+            mount.env("LD_PRELOAD", library).env("FAR_SPELL", spell_path).envs(ports).spawn()
         });
-        Self { link, metrics: (node.address.ip(), node.address.port() + 1).into(), daemon }
+        let metrics = (node.address.ip(), node.address.port() + 1).into();
+        Self { link, metrics, daemon, spell, spells: AtomicU8::new(1) }
+    }
+
+    /// During `work` the mount's clocks run a hundred times slower. So no lease lapses while the proxy holds the
+    /// mount up, or while a slow machine does. No other mount may change anything meanwhile.
+    pub fn with_slow_clocks<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.spell.write_all_at(&[self.spells.fetch_add(1, SeqCst)], 0).unwrap();
+        let outcome = work();
+        self.spell.write_all_at(&[0], 0).unwrap();
+        outcome
     }
 
     pub fn set_round_trip(&self, time: Duration) {

@@ -15,8 +15,8 @@ use shoal_testkit::{TestCluster, cluster, hold};
 
 use super::far::FarMount;
 
-/// A busy machine, or a lease that lapses, can only add to a count. So the lowest is the true one.
-const MOST_TRIALS: u32 = 12;
+/// A busy machine can only add to a count. So the lowest is the true one.
+const MOST_TRIALS: u32 = 6;
 pub const RANKS: usize = 21;
 const BYTES: [u8; 4096] = [7; 4096];
 
@@ -50,9 +50,10 @@ impl Stage {
             let [here, there] = [0, 1].map(|it| self.cluster.mount(it).join(&name));
             fs::create_dir(&here).unwrap();
             (0..ranks).for_each(|rank| prepare(&there.join(rank.to_string())));
-            let dir = hold(&here);
-            let trips =
-                self.count(ranks, |it| save(&Place { dir: &dir, path: here.join(it.to_string()) }));
+            let trips = self.far.with_slow_clocks(|| {
+                let dir = &hold(&here);
+                self.count(ranks, |it| save(&Place { dir, path: here.join(it.to_string()) }))
+            });
             let outcome = format!("{ranks} ranks, {title}: {trips} round trips");
             println!("{outcome}");
             if trips <= most {
