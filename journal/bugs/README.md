@@ -120,6 +120,7 @@ A wrong answer.
 
 | bug | source | state |
 |---|---|---|
+| [sync-misses-a-lost-lock](sync-misses-a-lost-lock.md) | new | fixed in 0.6 |
 | [feed-tools-answer-wrongly](feed-tools-answer-wrongly.md) | new | fixed in 0.6 |
 | [evicted-crowd-gets-estale](evicted-crowd-gets-estale.md) | new | fixed in 0.6 |
 | [later-files-spoil-a-backup](later-files-spoil-a-backup.md) | new | fixed in 0.6 |
