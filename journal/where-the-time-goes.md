@@ -208,7 +208,7 @@ An analysis operation cost 117 µs at d29f521e. [Datagrams](packets.md) are the 
 **The question for separate machines:** do bids shorten the close at full scale, or do their winners lengthen it? And do they, or datagrams, make analysis's p99 worse than release 0.5's?
 Eight servers with one starved could not tell: bids need many starved servers that change. One build with two switches runs checkpoints beside analysis, with all, without bids, and without datagrams, twice in turn.
 
-The build was 7c9998f1, on 76 machines that were all within a fifth of each other in a speed test. None was chosen. Each row is a new cluster, in this order, with Fortran's calls under the target's load. Every file was read back, with no error.
+The build was 7c9998f1, on 76 machines. In a speed test the slowest of those with 4 cores did 78% of the best one's work. None was chosen. Each row is a new cluster, in this order, with Fortran's calls under the target's load. Every file was read back, with no error.
 
 | | slowest close of each round, s | analysis's p99 during it, s | echo, s | elections |
 |---|---|---|---|---|
@@ -219,7 +219,7 @@ The build was 7c9998f1, on 76 machines that were all within a fifth of each othe
 
 A second run with all, and one of release 0.5, were lost: our script stopped the servers while the clients still ran.
 
-1. **Bids gain, and stay.** The median close is 3.9 s with them and 4.7 without, and the worst 5.4 and 11.0. The first run without had a worse echo, but the second had not. We had feared the opposite, from their winners' tails: a winner is still last in four of nine rounds.
+1. **Bids gain, and stay.** The median close is 3.9 s with them and 4.7 without, and the worst 5.4 and 11.0. The first run without had a worse echo, but the second had not. We had feared the opposite, from their winners' tails: a winner is still last in five of nine rounds.
 2. **Datagrams gain nothing in the close or the p99,** and may cost some of the p99. So they did not cause the earlier p99 of 4 to 20 s either. Only [their CPU](packets.md#lookups-as-datagrams) speaks for them.
-3. **A cluster's first round is its slowest** in three of four runs, though it has no deletion. Analysis has only just begun then, and its p99 is 0.9 to 2.3 s before the barrier.
+3. **A cluster's first round is slow,** at 4.6 to 7.1 s, though it has no deletion. Analysis has only just begun then, and its p99 is 0.9 to 2.3 s before the barrier.
 4. **The machines are nearly full.** With all, the median server spent 30% of its cores in Shoal and 36% outside it, and the median machine of clients 69% in all. The worst of each kind lost 40 to 48% to its host.
