@@ -89,21 +89,9 @@ fn a_node_that_has_just_used_them_gives_the_rest_back_after_two_recalls() {
     });
 }
 
+/// The kernel must learn from its lookup that a name is missing, or a security module would judge that unlink.
 #[test]
-fn only_the_first_of_a_row_of_unlinks_looks_its_name_up() {
-    tell(|stage| {
-        write_checkpoint(stage, "old");
-        stage.cluster.world.run_for(3000);
-        let old = stage.run(async |mount| mount.at("old").await.unwrap());
-        let counts = cost(stage, |stage| stage.run(async move |_| delete(old, "").await));
-        // The first lookup may be sent on to another stripe.
-        let lookups = if stage.hints == Hints::Known { 1..=2 } else { FILES as u64..=u64::MAX };
-        assert!(lookups.contains(&counts["lookup"]), "{counts:?}");
-    });
-}
-
-#[test]
-fn an_unlink_in_a_row_is_refused_as_any_other_and_a_refusal_ends_the_row() {
+fn no_unlink_of_a_missing_name_is_sent_even_in_a_row() {
     tell(|stage| {
         write_checkpoint(stage, "old");
         let made = stage.begin(1, async |mount| mount.mkdir("old/dir", 0o755).await.unwrap());
@@ -120,7 +108,7 @@ fn an_unlink_in_a_row_is_refused_as_any_other_and_a_refusal_ends_the_row() {
                 assert_eq!(mount.rmdir("old/dir").await, Ok(()));
             })
         });
-        assert_eq!(counts["unlink"], if stage.hints == Hints::Known { 4 } else { 3 });
+        assert_eq!(counts["unlink"], 3);
     });
 }
 

@@ -21,11 +21,6 @@ pub fn private(random: u64) -> Ino {
     Ino(ALIAS | (random % NAMES_FILE))
 }
 
-/// The number of `thread`'s placeholder, which stands for no file. Its `unlink` locks it, so no other thread has it.
-pub fn placeholder(thread: u32) -> Ino {
-    private(thread.into())
-}
-
 /// The file that any daemon means by this number.
 pub fn file_named_by(ino: Ino) -> Option<FileId> {
     ino.own_file().or((ino.0 & NAMES_FILE != 0).then_some(FileId(ino.0 % (1 << FILE_BITS))))

@@ -1,35 +1,18 @@
-//! An unlink that follows another in its directory looks nothing up, and ends as if it had.
+//! An unlink that follows another in its directory has the errors and the events of a local disk.
 
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use rustix::fs::inotify;
-use shoal_testkit::{chmod, cluster, known_bug};
+use shoal_testkit::{chmod, cluster};
 
-use crate::library::Counts;
 use crate::posix::users::as_user;
 use crate::posix::{errno, on_both};
 
 fn fill(dir: &Path, names: impl IntoIterator<Item = impl ToString>) {
     fs::create_dir(dir).unwrap();
     names.into_iter().for_each(|name| fs::write(dir.join(name.to_string()), "text").unwrap());
-}
-
-/// A slow machine adds lookups of the directory, and has some looks at a thread time out.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_row_of_unlinks_needs_fewer_lookups_than_it_has_names() {
-    let cluster = cluster!(mounts: 2);
-    let (observer, [here, there]) = (cluster.client().await, on_both(&cluster, "dir"));
-    let names = Vec::from_iter((0..200).map(|it| (it * it).to_string()));
-    fill(&there, &names);
-    let (dir, before) = (fs::File::open(here).unwrap(), Counts::take(&observer).await);
-    for name in names {
-        rustix::fs::unlinkat(&dir, name, rustix::fs::AtFlags::empty()).unwrap();
-    }
-    let counts = Counts::take(&observer).await.since(&before).0;
-    assert!(counts.get("lookup") < Some(&200), "{counts:?}");
-    assert_eq!(fs::read_dir(there).unwrap().count(), 0);
 }
 
 #[test]
@@ -93,21 +76,19 @@ fn a_watcher_hears_of_the_unlink_of_a_name_that_its_kernel_has_dropped() {
     });
 }
 
-/// A slow machine hides the bug in some rounds, where the daemon sees the watch begin or does not see the unlink.
+/// The daemon does not see a watch begin if it has the file cached, which takes a quick machine or many rounds.
 #[test]
 fn a_watcher_hears_of_the_unlink_of_a_file_that_another_node_has_renamed() {
     let cluster = cluster!(mounts: 2);
-    let round = |round: u32| {
+    for round in 0..20 {
         let [here, there] = on_both(&cluster, &round.to_string());
         fill(&there, ["first", "old"]);
         let watcher = inotify::init(inotify::CreateFlags::CLOEXEC).unwrap();
         inotify::add_watch(&watcher, here.join("old"), inotify::WatchFlags::ATTRIB).unwrap();
         fs::rename(there.join("old"), there.join("new")).unwrap();
         ["first", "new"].iter().for_each(|name| fs::remove_file(here.join(name)).unwrap());
-        let has_heard = rustix::io::ioctl_fionread(&watcher).unwrap() > 0;
+        assert!(rustix::io::ioctl_fionread(&watcher).unwrap() > 0, "no event in round {round}");
         // The kernel forgets the file, and with it the daemon forgets the watch.
         assert!(!here.join("old").exists());
-        has_heard.then_some(()).ok_or(format!("no event in round {round}"))
-    };
-    known_bug::always("watcher-misses-an-unlink", || (0..200).try_for_each(round));
+    }
 }
