@@ -25,7 +25,6 @@ const BULKY_BYTES: u64 = 900;
 const BUSY_RECORDS: usize = 4;
 /// A busy log takes an entry this often. So a slow disk or link still has several under way.
 const BUSY_PERIOD: Duration = Duration::from_millis(5);
-const COMPANY_PERIOD: Duration = LEADER_TURN;
 
 /// What the log must know of a record beside its content.
 #[derive(Clone, Copy, Default)]
@@ -34,8 +33,6 @@ pub struct Handling {
     pub bulk_bytes: u64,
     /// Until when it may wait for others to share its entry.
     pub lingers_until: Time,
-    /// After that it may wait for its entry to have so many records, until [`COMPANY_PERIOD`] after the last entry.
-    pub company: usize,
 }
 
 /// What an entry tells of the time.
@@ -59,8 +56,6 @@ pub struct Log {
     unproposed: Vec<(Record, u64)>,
     /// The earliest [`Handling::lingers_until`] among `unproposed`.
     due: Option<Time>,
-    /// The least [`Handling::company`] among them.
-    company: usize,
     last_proposal: Time,
     /// The entries that are not yet applied.
     proposed: VecDeque<Proposed>,
@@ -80,7 +75,6 @@ impl Log {
             thresholds,
             unproposed,
             due,
-            company: usize::MAX,
             last_proposal,
             proposed,
             unapplied,
@@ -101,8 +95,7 @@ impl Log {
     }
 
     fn add(&mut self, record: Record, waiter: Option<OpId>, handling: Handling) {
-        let Handling { bulk_bytes, lingers_until, company } = handling;
-        self.company = self.company.min(company);
+        let Handling { bulk_bytes, lingers_until } = handling;
         self.due = Some(self.due.map_or(lingers_until, |due| due.min(lingers_until)));
         self.unproposed.push((record, bulk_bytes));
         self.unapplied.push_back((waiter, bulk_bytes));
@@ -118,18 +111,13 @@ impl Log {
             mark!("a commit lingered for others to share its entry");
         } else if has_room && under_way >= BUSY_RECORDS && now < self.last_proposal + BUSY_PERIOD {
             mark!("records gathered behind a busy log");
-        } else if has_room
-            && self.unproposed.len() < self.company
-            && now < self.last_proposal + COMPANY_PERIOD
-        {
-            // A crowd is deleting, and the next unlink is about to come.
         } else {
             self.propose_all(now, clocks, proposals);
         }
     }
 
     pub fn propose_all(&mut self, now: Time, clocks: Clocks, proposals: &mut Vec<Vec<u8>>) {
-        (self.due, self.company, self.last_proposal) = (None, usize::MAX, now);
+        (self.due, self.last_proposal) = (None, now);
         let mut records = self.unproposed.drain(..).peekable();
         while records.peek().is_some() {
             let records = records.by_ref().take(self.thresholds.batch_records).collect();
@@ -236,17 +224,4 @@ fn records_wait_only_behind_a_busy_log_and_only_for_a_moment() {
     assert_eq!(entries_after(&mut log, 0, Duration::ZERO), 3);
     assert_eq!(entries_after(&mut log, 1, BUSY_PERIOD / 2), 3);
     assert_eq!(entries_after(&mut log, 0, BUSY_PERIOD), 4);
-}
-
-#[test]
-fn a_record_waits_for_company_until_it_has_that_or_another_is_in_a_hurry_or_a_moment_has_passed() {
-    let (mut log, mut entries) = (Log::new(Thresholds::SHIPPED), Vec::new());
-    let mut entries_after = |company, now| {
-        log.add(Record::FreeLocks, None, Handling { company, ..Handling::default() });
-        log.propose(Time(now), Clocks::default(), &mut entries);
-        (0..log.unapplied.len() - log.unproposed.len()).for_each(|_| _ = log.pop());
-        entries.len()
-    };
-    assert_eq!([3, 3, 3, 3, 0, 3].map(|it| entries_after(it, Duration::ZERO)), [0, 0, 1, 1, 2, 2]);
-    assert_eq!(entries_after(3, COMPANY_PERIOD), 3);
 }
