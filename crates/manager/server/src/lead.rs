@@ -3,7 +3,9 @@
 //! It has at most one record in flight. So it decides everything from applied state, knows each
 //! answer before the record commits, and takes all that arrives meanwhile as one batch.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod upkeep;
+
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,9 +18,7 @@ use shoal_proto::manager::{
 use shoal_proto::map::{ClusterMap, Fences, MapUpdate, Role, Updates};
 use shoal_proto::pool::PoolName;
 use shoal_proto::recovery::Recovery;
-use shoal_proto::timeouts::{
-    DOWN_AFTER, EVICTION_TIMEOUT, HEARTBEAT_DEADLINE, SESSION_LEASE_WITH_DRIFT,
-};
+use shoal_proto::timeouts::{DOWN_AFTER, SESSION_LEASE_WITH_DRIFT};
 use shoal_proto::{NodeId, ReplicaCount, SessionId, Term, Time, Timestamp, codec};
 use shoal_raft::Witness;
 use shoal_rpc::Identity;
@@ -31,13 +31,11 @@ use crate::machine::{Call, Config, Cx};
 use crate::past::{FAR, Reach};
 use crate::reasons::Reasons;
 use crate::roll::Roll;
-use crate::state::{Entry, OpenSession, Record, State};
+use crate::state::{Entry, Record, State};
 use crate::survey::Survey;
-use crate::watch::{Objection, Silence, Watch};
+use crate::watch::{Objection, Watch};
 use crate::{health, past, restore, review, upgrade};
 
-/// How many sessions, with their hosts, the log names of those that are evicted together.
-const EVICTIONS_NAMED: usize = 8;
 /// How often the leader looks for something to put right.
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 /// How often it brings its metrics up to date, and the silences in the log.
@@ -598,115 +596,6 @@ impl<Ticket> Lead<Ticket> {
             }
         };
         self.waiting.drain(..).map(|(ticket, wish)| (ticket, grant(wish))).collect()
-    }
-
-    fn review(
-        &mut self,
-        now: Time,
-        config: &Config,
-        state: &State,
-        cluster: &mut Cluster,
-        record: &mut Record,
-    ) {
-        self.watch.look(now, &cluster.map);
-        let survey: Survey<'_> = self.watch.heartbeats(now).collect();
-        self.all_heard_at =
-            self.evict_the_silent(now, state, cluster, &survey, record).then_some(now);
-        if now >= self.next_publication {
-            self.next_publication = now + PUBLICATION_PERIOD;
-            health::publish(&health::status(cluster, &self.watch, &survey, state));
-            export(self.books.latest());
-            if shoal_placement::is_draining(&cluster.map) {
-                self.planned_epoch = 0;
-            }
-            record.silences = Some(self.silences(state)).filter(|it| *it != state.silences);
-        }
-        // Those that hold an earlier file system are not absent, so a new one cannot do without them.
-        if cluster.born() == 0 && !self.watch.objections.is_empty() {
-            return;
-        }
-        review::mark_servers(cluster, &self.watch, now);
-        upgrade::finish(cluster, &self.watch);
-        review::stand_down(cluster, &self.watch);
-        cluster.note_damage(&survey);
-        cluster.note_collection(&survey);
-        review::note_moves(cluster, &survey);
-        review::note_progress(cluster, &survey);
-        review::recall_groups(cluster, &survey);
-        let born = review::count_born(cluster, &survey, state.ledger.fences.settled_version);
-        let is_as_logged = |cluster: &Cluster| state.cluster.as_ref() == Some(cluster);
-        if is_as_logged(cluster) && review::is_roll_called(cluster, &survey) {
-            cluster.add_shards(config.shards_per_server);
-        }
-        let full = review::full_replicas_in_moves(cluster, &survey);
-        if mem::replace(&mut self.planned_epoch, cluster.map.epoch) != cluster.map.epoch
-            || !is_as_logged(cluster)
-            || born != cluster.born()
-            || !full.is_empty()
-            || shoal_placement::has_news(&cluster.map, &survey.objects)
-        {
-            let disks = survey.servers.iter().map(|(id, heartbeat)| (*id, heartbeat.space));
-            let disks = disks.filter(|(_, disk)| disk.total_bytes > 0).collect();
-            cluster.place_shards(born, &disks, &full);
-            if let Some(groups) = shoal_placement::plan(&cluster.map, &survey.objects) {
-                cluster.map_mut().groups = groups;
-            }
-        }
-        let in_force = review::fences_in_force(cluster, &survey);
-        self.settle_fences(state, in_force, record);
-    }
-
-    /// Returns whether all the others have been heard.
-    fn evict_the_silent(
-        &self,
-        now: Time,
-        state: &State,
-        cluster: &Cluster,
-        survey: &Survey<'_>,
-        record: &mut Record,
-    ) -> bool {
-        let closing = BTreeSet::from_iter(record.ended.iter().copied());
-        let is_client = cluster.is_client();
-        // A session may have come back while no leader listened, and got a lease. A shard without a
-        // leader will not log the fence, and counts on that lease having ended.
-        let is_led = cluster
-            .numbered()
-            .take(cluster.born())
-            .all(|(id, _)| survey.shard(id).leader().is_some());
-        let may_evict =
-            self.watch.listened(now) >= if is_led { HEARTBEAT_DEADLINE } else { EVICTION_TIMEOUT };
-        let (mut are_all_heard, mut evicted) = (true, Vec::new());
-        let open = state.sessions.iter().filter(|(session, _)| !closing.contains(session));
-        for (&session, OpenSession { host, .. }) in open {
-            if may_evict && self.watch.silence(session).is_overdue_in(Duration::ZERO) {
-                evicted.extend(is_client(host).then_some((session.0, host)));
-                record.ended.push(session);
-            } else {
-                are_all_heard &= self.watch.is_session_heard(now, session);
-            }
-        }
-        if !evicted.is_empty() {
-            // A dead job has thousands.
-            let (count, first) = (evicted.len(), &evicted[..evicted.len().min(EVICTIONS_NAMED)]);
-            tracing::warn!(count, ?first, "evicting a silent client, or several");
-            metrics::counter!("shoal_evictions_total").increment(count as u64);
-        }
-        are_all_heard
-    }
-
-    fn silences(&self, state: &State) -> BTreeMap<SessionId, Silence> {
-        let all = state.sessions.keys().map(|&session| (session, self.watch.silence(session)));
-        all.filter(|(_, silence)| silence.unrelayed >= HEARTBEAT_DEADLINE).collect()
-    }
-
-    fn settle_fences(&mut self, state: &State, in_force: u64, record: &mut Record) {
-        let fences = &state.ledger.fences;
-        if fences.settled != fences.ended {
-            let version = self.settling.get_or_insert_with(|| fences.clone()).version;
-            if in_force >= version {
-                record.logged = self.settling.take();
-            }
-        }
     }
 
     fn answer_inquiries(&mut self, cx: &mut Cx<'_, Ticket>, state: &State, cluster: &Cluster) {
