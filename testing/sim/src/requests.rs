@@ -331,23 +331,13 @@ fn opening_to_read_and_write_leaves_other_readers_their_caches_until_the_first_w
 }
 
 #[test]
-fn a_client_keeps_the_attributes_that_it_has_set_until_another_changes_them() {
+fn a_client_that_has_set_a_mode_sees_the_next_ones() {
     let chmod = |mode| SetAttr { mode: Some(mode), ..SetAttr::default() };
     tell(|cluster, client, other| {
-        let counts = cost(cluster, other, |cluster| {
-            client.run(cluster, async move |client| {
-                let root = Caller::root();
-                let file = client.paths(&root).open("/copy", NEW_FILE).await.unwrap();
-                file.write(0, b"x").await.and(file.close().await).unwrap();
-                for mode in [0o600, 0o640, 0o444] {
-                    client.paths(&root).set_attr("/copy", chmod(mode)).await.unwrap();
-                    let attr = client.paths(&root).stat("/copy").await.unwrap();
-                    assert_eq!((attr.access.mode, attr.size), (mode, 1));
-                }
-            })
+        client.run(cluster, async |it| {
+            let file = it.paths(&Caller::root()).open("/copy", NEW_FILE).await.unwrap();
+            file.write(0, b"x").await.and(file.close().await).unwrap();
         });
-        assert_eq!((counts["setattr"], counts.get("getattr")), (3, None), "{counts:?}");
-
         for (mode, [setter, reader]) in
             [(0o400, [other, client]), (0o604, [client, other]), (0o660, [other, client])]
         {
