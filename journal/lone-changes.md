@@ -1,6 +1,6 @@
 # Fewer wake-ups for a lone change
 
-**In force.** It adds to [the latency of a lone change](latency.md). **The aim is missed:** `rm -r` and rsync were to take half of release 0.5's time, and no run has shown a gain beyond the noise.
+**In force,** but for the cache lock in a reply (1d997de6), which [showed an old access time](bugs/access-time-lags.md) and was taken out. It adds to [the latency of a lone change](latency.md). **The aim is missed:** `rm -r` and rsync were to take half of release 0.5's time, and no run has shown a gain beyond the noise.
 
 ## The problem
 
@@ -27,7 +27,7 @@ On tmpfs a sync often ends before the network's thread has let go of the replica
 
 The follower applies those entries at the next heartbeat, or once eight have come. So the price is that a follower that takes over has up to 80 KiB more to apply.
 At first this also held up a bid, which is sent only in a turn that finds all applied: by 60 ms in a test with an entry every 20 ms. So a follower that bids logs nothing between turns.
-The price of the cache lock is a recall, if another client changes the file within the lease.
+The price of the cache lock was a recall, if another client changed the file within the lease.
 
 ## Not built
 

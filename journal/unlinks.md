@@ -1,6 +1,6 @@
 # Unlinks by name
 
-**In force.** An unlink in a row is one request, and recalls nothing from an earlier checkpoint's nodes. **A mount's unlinks still go one at a time, and a lone `rm -r` is no quicker.**
+**In force in part.** An unlink recalls nothing from an earlier checkpoint's nodes. The other two changes [were taken out](#what-was-taken-out), so an unlink is two requests again, and **the figures below overstate the gain.** A mount's unlinks still go one at a time, and a lone `rm -r` is no quicker.
 
 ## The problem
 
@@ -13,7 +13,7 @@ The lookup doubled the requests. It was made ahead for the threads that queue, b
 
 | change | what it spares |
 |---|---|
-| The lookup before an unlink in a row is answered with [a placeholder](../docs/design/mount.md#unlinks-in-a-row). | The lookup, and its locks. |
+| The lookup before an unlink in a row is answered with a *placeholder*: an inode that stands for no file. The shard then decides by name. | The lookup, and its locks. |
 | A request that revives a lease carries the releases of the few files that its client has in split directories. With live leases, the second recall in a directory brings the rest back. | The recalls. A client with over 32 such files on a shard keeps them all, so analysis keeps its cache. |
 | An unlink waits for half of its shard's share of the deleting clients, for 20 ms at most. | Entries, where the log is not yet busy enough to gather them. |
 
@@ -35,15 +35,21 @@ The lookup doubled the requests. It was made ahead for the threads that queue, b
 
 Five clusters at once, with 120 cleaners and the reaping, overloaded the machine. They gave 3,129 µs for release 0.5, 3,593 for eec2ec36, 2,304 and 2,443 for the first two changes, and 330 for a tree.
 
-So an unlink costs from a quarter to three quarters of release 0.5's, and a file of a tree a tenth. The first two changes were not measured apart. **The third shows no gain here,** where the cores are saturated and a busy log gathers records anyway. It is meant for servers that keep up, and has yet to be measured on those.
+So an unlink costs from a quarter to three quarters of release 0.5's, and a file of a tree a tenth. The first two changes were not measured apart. **The third shows no gain here,** where the cores are saturated and a busy log gathers records anyway. It was meant for servers that keep up, and was never measured on those.
 
 `rm -r` of 5,000 files that `ls -l` had just listed took 19.7 s, against 18.2 for release 0.5, on a disk that others kept busy. Its lookups were cached before too, so each file is one synced change either way.
 
-## What is left
+## What was taken out
 
-- **A name that the kernel has is still looked up,** as a node's own files are. A cleaner's first 21 are such, and those lookups share a packet.
-- **A security module that judges paths sees the placeholder.** If AppArmor forbids the unlink of a name that does not exist, the caller gets `EACCES` and not `ENOENT`. So it does if a `chmod` closes the directory between its walk and its check. Landlock does the same to a root that has confined itself without `no_new_privs`. Both errors are true of such a call. An audit record has the placeholder's number and owner.
-- **The first guard for watchers failed its test.** It counted on seeing each `inotify_add_watch`, but a check of a cached file reads nothing in `/proc`. To read it would cost every warm `stat`. So the daemon looks only for files of several names, and remembers under which names the kernel has held the others. That misses [a file that another node has renamed](bugs/watcher-misses-an-unlink.md).
+**The placeholder (af4f2195) gave wrong answers,** and no exact cure was cheap:
+
+- **A watcher missed events.** The first guard counted on seeing each `inotify_add_watch`, but a check of a cached file reads nothing in `/proc`. To read it would cost every warm `stat`. The second guard looked only for files of several names, and remembered under which names the kernel had held the others. That missed [a file that another node had renamed](bugs/watcher-misses-an-unlink.md).
+- **A security module that judges paths saw the placeholder.** If Landlock forbade the unlink of a name that did not exist, a root without `no_new_privs` got `EACCES` and not `ENOENT`. By reading, AppArmor did the same.
+- **An audit record had the placeholder's number and owner.**
+
+Without it, each unlink of a name that the node has not cached costs a lookup again. The deletions at [full scale](where-the-time-goes.md) that took 27 to 36 s had the placeholder.
+
+**Shared entries (ddd18dea) showed no gain** in the table above, and could delay an unlink by 20 ms.
 
 ## Not built
 

@@ -268,6 +268,7 @@ A wrong error, or another broken promise.
 
 | bug | source | state |
 |---|---|---|
+| [watcher-misses-an-unlink](watcher-misses-an-unlink.md) | new | fixed in 0.6 |
 | [descriptors-pass-a-limit](descriptors-pass-a-limit.md) | new | fixed in 0.6 |
 | [old-du-fails-on-a-new-mount](old-du-fails-on-a-new-mount.md) | new | fixed in 0.6 |
 | [conversion-makes-room-short](conversion-makes-room-short.md) | new | fixed in 0.6 |

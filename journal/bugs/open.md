@@ -64,7 +64,6 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [guess-refuses-a-sandboxed-open](guess-refuses-a-sandboxed-open.md) | 4 | list | open | none |
 | [link-count-falls-to-zero](link-count-falls-to-zero.md) | 4 | list | open | yes |
 | [link-misses-a-replaced-source](link-misses-a-replaced-source.md) | 4 | list | given up | yes |
-| [watcher-misses-an-unlink](watcher-misses-an-unlink.md) | 4 | new | open | yes |
 | [unlinked-fifo](unlinked-fifo.md) | 4 | list | given up | yes |
 | [forged-handle-detaches-mounts](forged-handle-detaches-mounts.md) | 4 | list | open | yes |
 | [stale-owner-and-acl](stale-owner-and-acl.md) | 4 | list | given up | yes |
@@ -82,6 +81,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [reader-passes-live-writer](reader-passes-live-writer.md) | 2 | list | open for a case that its page names; the rest is fixed | none |
 | [read-starved-by-commits](read-starved-by-commits.md) | 3 | list | open for a case that its page names; the rest is fixed | none |
 | [unseen-write-eagain](unseen-write-eagain.md) | 4 | list | given up | none |
+| [access-time-lags](access-time-lags.md) | 4 | new | open; a part is fixed | yes |
 | [aio-append-gives-eagain](aio-append-gives-eagain.md) | 4 | new | open; a part is fixed | yes |
 | [readers-fail-after-refused-commit](readers-fail-after-refused-commit.md) | 4 | list | open | yes |
 | [closed-writer-fails-a-sync](closed-writer-fails-a-sync.md) | 4 | new | open | yes |

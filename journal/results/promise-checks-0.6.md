@@ -68,7 +68,7 @@ The judge learned those two limits after the runs, but still blames such an `EAG
 | 62353e07 | 709 | plain | 525,515 | 11 | **An old access time (P26), once** |
 
 **The access time.** One mount sets a file's times, and another reads the file. The first then shows the old access time for 0.15 to 0.53 s. That took under 0.05 s on eec2ec36, and under 0.02 s on release 0.5 (12 tries each).
-Access times recall no lock, so a mount that has cached the file hears of them with its next lease. After a `stat`, release 0.5 lags as long. The likely cause is 1d997de6, by which a session keeps the attributes that it has set.
+Access times recall no lock, so a mount that has cached the file hears of them with its next lease. After a `stat`, release 0.5 lags as long. The cause was 1d997de6, by which a session kept the attributes that it had set. [It has been taken out](../bugs/access-time-lags.md).
 
 **The known issues** showed in every full run: the offset after an append, locks on directories, a new owner's `fchmod`, and `sendfile` and its kin. Five runs had an old `getcwd` beside a fault, and three a closed writer's `EIO`. They were matched by their triggers.
 `shoal purge` never gave `EAGAIN`, and one succeeded after 136 s of failovers. Other calls took over 60 s only in 707 and 708, up to 71 s, where a killed mount was followed by a silent one. The load average was 25 to 320.
