@@ -14,7 +14,7 @@ Begin with [where a checkpoint's time goes](where-the-time-goes.md). It has each
 | Each small file was written twice on every replica. | [Leave its bytes in the log](values.md) | Two fifths fewer bytes on the disks, but [a rank's CPU](rank-account.md) is far from the aim. |
 | One starved server makes each checkpoint's tail. | [Feed only a quorum, and leave a slow relay](around-a-slow-server.md); [bid for its leads](bids.md), by [one planner](one-planner.md) | A gain beside one slow server, and none shown beside several. |
 | Reads waited for minutes beside a checkpoint. | [Windows in the clients, and threads of their own](reads.md); [datagrams](packets.md) | A read costs less CPU. Its p99 at full scale is no better, and datagrams gained nothing there. |
-| Deleting a checkpoint slowed the next. | [One request for an unlink](unlinks.md), and [shards that drain a directory](draining.md) | Cheaper, but a mount's unlinks still go one at a time. |
+| Deleting a checkpoint slowed the next. | [Unlinks that recall nothing](unlinks.md), and [shards that drain a directory](draining.md) | Cheaper, but a mount's unlinks still go one at a time. |
 | Guesses about callers lost data. | [Refuse callers in doubt](callers-in-doubt.md), [fence a lost lock's user](fence-by-user.md), and [let the socket make no file](socket-makes-nothing.md) | Some setups need [a change](../CHANGELOG.md#changes-that-can-break-a-setup). |
 | A vouch or a small pool could lose confirmed data. | [Close a shard that has gone back](closed-shards.md), and [confirm no write with fewer copies](no-weak-writes.md) | Programs wait instead. |
 | A centre could not see or slow a job, or learn what had changed. | [Jobs' figures and limits](jobs-and-limits.md), [the change feed](change-feed.md), and [several networks](several-networks.md) | |
