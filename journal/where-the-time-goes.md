@@ -223,3 +223,7 @@ A second run with all, and one of release 0.5, were lost: our script stopped the
 2. **Datagrams gain nothing in the close or the p99,** and may cost some of the p99. So they did not cause the earlier p99 of 4 to 20 s either. Only [their CPU](packets.md#lookups-as-datagrams) speaks for them.
 3. **A cluster's first round is slow,** at 4.6 to 7.1 s, though it has no deletion. Analysis has only just begun then, and its p99 is 0.9 to 2.3 s before the barrier.
 4. **The machines are nearly full.** With all, the median server spent 30% of its cores in Shoal and 36% outside it, and the median machine of clients 69% in all. The worst of each kind lost 40 to 48% to its host.
+
+## Release 0.6
+
+**The question for separate machines:** what are this release's figures at full scale, beside release 0.5's before and after, now that [an unlink looks its name up again](unlinks.md)? And what do faults, five replicas and 2,000,000 ranks cost there? None of those has run at this scale since the redesigns.
