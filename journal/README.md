@@ -12,8 +12,8 @@ Begin with [where a checkpoint's time goes](where-the-time-goes.md). It has each
 |---|---|---|
 | Linux lets one create at a time into a directory. | [Answer the kernel early, under a lent id](creates-side-by-side.md), and [bring the right to `flock`](flock-with-a-create.md) | The largest gain: a node's 21 ranks take 2 to 4 round trips, where they took 23 to 26. |
 | Each small file was written twice on every replica. | [Leave its bytes in the log](values.md) | Two fifths fewer bytes on the disks, but [a rank's CPU](rank-account.md) is far from the aim. |
-| One starved server makes each checkpoint's tail. | [Feed only a quorum, and leave a slow relay](around-a-slow-server.md); [bid for its leads](bids.md), by [one planner](one-planner.md) | A gain beside one slow server, and none shown beside several. |
-| Reads waited for minutes beside a checkpoint. | [Windows in the clients, and threads of their own](reads.md); [datagrams](packets.md) | A read costs less CPU. Its p99 at full scale is no better, and datagrams gained nothing there. |
+| One starved server makes each checkpoint's tail. | [Feed only a quorum, and leave a slow relay](around-a-slow-server.md); [bid for its leads](bids.md), by [one planner](one-planner.md) | Bids shorten the close at full scale, above all in its worst rounds. Starved servers still set the pace. |
+| Reads waited for minutes beside a checkpoint. | [Windows in the clients, and threads of their own](reads.md); [datagrams](packets.md) | A read costs less CPU. Its p99 at full scale is still seconds, and datagrams gain nothing in it. |
 | Deleting a checkpoint slowed the next. | [Unlinks that recall nothing](unlinks.md), and [shards that drain a directory](draining.md) | Cheaper, but a mount's unlinks still go one at a time. |
 | Guesses about callers lost data. | [Refuse callers in doubt](callers-in-doubt.md), [fence a lost lock's user](fence-by-user.md), and [let the socket make no file](socket-makes-nothing.md) | Some setups need [a change](../CHANGELOG.md#changes-that-can-break-a-setup). |
 | A vouch or a small pool could lose confirmed data. | [Close a shard that has gone back](closed-shards.md), and [confirm no write with fewer copies](no-weak-writes.md) | Programs wait instead. |
@@ -35,7 +35,7 @@ Begin with [where a checkpoint's time goes](where-the-time-goes.md). It has each
 | Managers | [What managers decide](managers.md), [manager proxies](deputies.md), [working without managers](absence.md) | | |
 | File data | [Extents](extents.md), [no write with fewer copies](no-weak-writes.md), [slow object servers](slow-servers.md), [the cache of objects](object-cache.md), [hot fragments](lenders.md), [decoding](decoding.md), [an object server's speed](disk-speed.md), [repair](repair.md), [wide rebuilds](wide-rebuilds.md), [narrowing for a drain](narrowing.md), [full links and fewer connections](full-links.md), [outages](outages.md), [power loss](power-loss.md), [7,200 disks](petabytes.md), [seeks and CPU for a GB](cost-of-a-gb.md) | [Fragments on a disk](object-store.md), [writing and reading](data-path.md) | |
 | Operations | [Several networks](several-networks.md), [jobs' figures, and a brake](jobs-and-limits.md), [the change feed](change-feed.md), [killed programs, rootless containers and incremental backups](ordinary-programs.md), [installing and monitoring](operations.md), [upgrades](upgrades.md), [level 6, and the end of levels 3 and 4](level-6.md), [backup and repair](backup.md), [keys and TLS](authentication.md), [checksums on frames](frames.md) | [Level 4 and optional fields](level-4.md), [the work after release 0.4, and level 5](after-release-0.4.md), [jobs, networks, kernels and NFS](site.md) | |
-| Space | [Draining a directory](draining.md), [unlinks by name](unlinks.md), [quotas](quotas.md), [soft and default quotas](soft-quotas.md), [pools and migration](pools.md) | [Removing and purging](purge.md), [undelete and Linux's own calls](undelete.md) | |
+| Space | [Draining a directory](draining.md), [quotas](quotas.md), [soft and default quotas](soft-quotas.md), [pools and migration](pools.md) | [Unlinks by name](unlinks.md), [removing and purging](purge.md), [undelete and Linux's own calls](undelete.md) | |
 | An old, large file system | [Listings](listings.md) | [What grew with age](age.md), [scans](scan.md) | |
 | Benchmarks | [The load generator](load-generator.md), [modelled mounts](like-mount.md), [real programs' calls, and analysis apart](truthful-benchmark.md), [a scale model with starving servers](scale-model.md) | | |
 | Testing | [The simulator](simulator.md), [running the suite side by side](quicker-tests.md), [the simulator's checkpoint](main-job.md), [old leases in the simulator](old-leases-in-the-simulator.md), [checks that can fail](checks-that-can-fail.md), [checking shared files](model-check.md), [the fault harness](fault-harness.md), [loads for missed bugs](loads-for-missed-bugs.md), [fuzzing](fuzzing.md), [the soak](soak.md) | | |
