@@ -4,18 +4,20 @@
     small-files.py SHOAL DIR life   A file's create, first read and unlink: CPU and disk bytes until all is flushed.
     small-files.py SHOAL DIR thin   Makes checkpoints, and keeps every tenth file. Then the disks' use and memory.
 
-There are ROUNDS checkpoints of RANKS files of BYTES each. PHASES names those of `life`. Disk bytes need a disk, not a tmpfs.
+There are ROUNDS checkpoints of RANKS files of BYTES each. Disk bytes need a disk, not a tmpfs.
+PHASES names those of `life`. With PHASES=create,remove the directories go whole, by `shoal rm -r`, which needs a mount.
 """
 
 import json
 import os
+import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-from local_cluster import Json, cpu_s, metas, peak_mib, setting, shoal
+from local_cluster import DIR, SHOAL, Json, cpu_s, metas, peak_mib, setting, shoal
 
 RANKS, BYTES = setting("RANKS", 50_400), setting("BYTES", 4096)
 CLIENTS = RANKS // 21
@@ -42,8 +44,8 @@ def phase(op: str, directory: str, ranks: Iterable[int] = range(RANKS)) -> Itera
         yield {"rank": rank, "op": op, "path": f"{directory}/restart.{rank}"} | content
 
 
-def meter(lines: Iterable[Json], seconds: int) -> tuple[float, int]:
-    """The CPU time that the servers take in so many seconds from the replay's start, and the bytes that they write."""
+def meter(work: Callable[[], None], seconds: int) -> tuple[float, int]:
+    """The CPU time that the servers take in so many seconds from the work's start, and the bytes that they write."""
     nodes = metas()
 
     def read() -> tuple[float, int]:
@@ -51,10 +53,17 @@ def meter(lines: Iterable[Json], seconds: int) -> tuple[float, int]:
         return cpu_s(nodes), sum(int(text.split("\nwrite_bytes:")[1].split()[0]) for text in texts)
 
     before, ends = read(), time.monotonic() + seconds
-    replay(lines)
+    work()
     time.sleep(max(0, ends - time.monotonic()))
     after = read()
     return after[0] - before[0], after[1] - before[1]
+
+
+def run_phase(op: str, directories: list[str]) -> None:
+    if op == "remove":
+        subprocess.run([SHOAL, "rm", "-r", *(f"{DIR}/mnt/0{it}" for it in directories)], check=True, stdout=subprocess.DEVNULL)
+    else:
+        replay(line for directory in directories for line in phase(op, directory))
 
 
 def life() -> Json:
@@ -62,11 +71,11 @@ def life() -> Json:
     directories, result = [f"/life{time.time_ns()}.{nth}" for nth in range(setting("ROUNDS", 3))], {}
     files = RANKS * len(directories)
     nothing: list[Json] = [{"phase": "idle"}, {"rank": 0, "op": "stat", "path": "/"}]
-    meter(phase("create", f"{directories[0]}.warm"), FLUSH_S)
-    idle = meter(nothing, FLUSH_S)
+    meter(lambda: run_phase("create", [f"{directories[0]}.warm"]), FLUSH_S)
+    idle = meter(lambda: replay(nothing), FLUSH_S)
     for op in os.environ.get("PHASES", "create,read,unlink").split(","):
-        seconds = 5 * len(directories) + FLUSH_S + GRACE_S * (op == "unlink")
-        used = meter((line for directory in directories for line in phase(op, directory)), seconds)
+        seconds = 5 * len(directories) + FLUSH_S + GRACE_S * (op in ("unlink", "remove"))
+        used = meter(lambda: run_phase(op, directories), seconds)
         cpu, written = (total - base * seconds / FLUSH_S for total, base in zip(used, idle))
         result[op] = {"cpu_us": round(1e6 * cpu / files, 1), "disk_bytes": round(written / files)}
     return result
