@@ -11,7 +11,8 @@ use rustix::fs::copy_file_range;
 use shoal_testkit::{cluster, open, run};
 
 use super::mappings::map;
-use super::{can_map_shared, on_both, spawn_until_in};
+use super::readers::unless_late;
+use super::{can_map_shared, on_both, spawn_until_in, with_own_descriptors};
 
 const MIB: usize = 1 << 20;
 
@@ -60,6 +61,20 @@ fn a_copy_within_a_mount_has_the_effects_of_reads_and_writes() {
         .args(["-Sc", script])
         .args([&source, &target]));
     assert_eq!(target_there.metadata().unwrap().mode() & 0o7777, 0o777);
+}
+
+#[test]
+fn a_second_copy_through_a_writers_descriptor_reaches_the_end_that_another_mount_has_made() {
+    let cluster = cluster!(mounts: 2);
+    let [here, there] = on_both(&cluster, "source");
+    fs::write(&there, "old").unwrap();
+    with_own_descriptors(|| {
+        let (source, target) = (open(&here), open(cluster.mount(0).join("target")));
+        assert_eq!(copy(&source, 0, &target, 0, 100), 3);
+        unless_late(&source, || open(&there).write_all_at(b"longer", 0).unwrap());
+        assert_eq!(copy(&source, 0, &target, 0, 100), 6);
+    });
+    assert_eq!(fs::read(cluster.mount(1).join("target")).unwrap(), b"longer");
 }
 
 #[test]
