@@ -13,7 +13,7 @@ use shoal_client::{Client, File, Manner, OpenFlags};
 use shoal_proto::lock::{FileLock, LockFamily, LockMode};
 use shoal_proto::manager::Request;
 use shoal_proto::map::Role;
-use shoal_proto::meta::{Answer, Query, SetAttr};
+use shoal_proto::meta::{Answer, PAGE_ITEMS, Query, SetAttr};
 use shoal_proto::{Caller, Errno, FileId, marks};
 use tokio::time::{sleep, timeout};
 
@@ -98,6 +98,27 @@ fn a_lone_writer_asks_the_shard_only_for_the_first_two_of_its_flocks() {
             }
         });
         assert_eq!(requests(cluster, reader, ["write", "lock", "commit"]), [1, 4, 20]);
+    });
+}
+
+#[test]
+fn a_crowd_of_flocks_that_come_together_leaves_no_more_under_a_delegation_than_can_be_returned() {
+    tell(|cluster, readers, writer| {
+        let file = hold(cluster, readers, SHARED);
+        // The shard's promise lapses, so all of the crowd wait for a new one.
+        cluster.world.run_for(15_000);
+        let set_all = |cluster: &mut Cluster, lock: FileLock| {
+            let file = file.clone();
+            let outcomes = readers.run(cluster, async move |_| {
+                let owners = (0..PAGE_ITEMS as u64 + 100).map(|it| SHARED.owner + it);
+                join_all(owners.map(|owner| file.try_lock(FileLock { owner, ..lock }))).await
+            });
+            assert_eq!(outcomes.into_iter().find(Result::is_err), None);
+        };
+        set_all(cluster, SHARED);
+        assert_prompt(cluster, writer, FLOCK, Err(Errno::WouldBlock));
+        set_all(cluster, UNLOCK);
+        assert_prompt(cluster, writer, FLOCK, Ok(()));
     });
 }
 

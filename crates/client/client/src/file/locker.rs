@@ -56,7 +56,10 @@ impl Locker {
         loop {
             let share = self.transition.read().await;
             match self.route(lock) {
-                Route::Local => return self.set_here(asker, turn, lock).await,
+                Route::Local => match self.set_here(asker, turn, lock).await.transpose() {
+                    Some(outcome) => return outcome,
+                    None => drop(share),
+                },
                 Route::Shard => return Box::pin(self.set_at_shard(asker, turn, lock)).await,
                 Route::Ask | Route::HandBack => drop(share),
             }
@@ -74,12 +77,13 @@ impl Locker {
         authority.route(self.connection.now(), lock, self.held.count())
     }
 
+    /// `None` if other calls have filled the delegation meanwhile. With more locks it could never be returned.
     async fn set_here(
         self: &Arc<Self>,
         asker: Asker<'_>,
         turn: &Turn<'_>,
         lock: FileLock,
-    ) -> Result<(), Errno> {
+    ) -> Result<Option<()>, Errno> {
         let now = self.connection.now();
         let is_kept = self.authority.lock().is_kept(now) && !self.connection.is_challenged();
         if asker.is_awaited && !is_kept {
@@ -88,10 +92,13 @@ impl Locker {
             match kept.await {
                 Ok(_) => self.authority.lock().on_kept(now),
                 // The session has ended, and the shard's way tells of that.
-                Err(_) => return Box::pin(self.set_at_shard(asker, turn, lock)).await,
+                Err(_) => return Box::pin(self.set_at_shard(asker, turn, lock)).await.map(Some),
             }
         }
         let mut authority = self.authority.lock();
+        if authority.route(now, lock, self.held.count()) == Route::HandBack {
+            return Ok(None);
+        }
         if let Some(delegation) = authority.on_use(self.connection.now()) {
             self.connection.runtime.spawn(self.clone().return_when_idle(delegation));
         }
@@ -101,7 +108,7 @@ impl Locker {
         mark!("a client decided a file lock under its delegation");
         record(asker, turn, lock);
         self.changed.notify_waiters();
-        Ok(())
+        Ok(Some(()))
     }
 
     async fn set_at_shard(
@@ -149,7 +156,7 @@ impl Locker {
         if let Ok(Answer::Delegated(_)) = answer {
             self.on_granted(delegation, sent + FENCE_LEASE);
             // Before any recall, or nodes that contend could pass the delegation round without using it.
-            return self.set_here(asker, turn, lock).await.map(Some);
+            return self.set_here(asker, turn, lock).await;
         }
         self.authority.lock().on_refused(self.connection.now());
         answer.map(|_| record(asker, turn, lock)).map(Some)
