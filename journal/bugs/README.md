@@ -133,6 +133,7 @@ A wrong answer.
 | [old-library-shows-rdev](../after-release-0.4.md) | list | gone; release 0.6 serves no level below 5, and no mount before 0.5 |
 | [preloaded-private-name](preloaded-private-name.md) | list | fixed |
 | [sendfile-gives-zeros-beside-appends](sendfile-gives-zeros-beside-appends.md) | new | fixed; its page names a case that is left |
+| [second-copy-stops-short](second-copy-stops-short.md) | new | fixed in 0.6 |
 | [start-lets-a-writer-in](start-lets-a-writer-in.md) | new | fixed |
 | [stepped-clocks-backdate-a-write](stepped-clocks-backdate-a-write.md) | new | fixed in 0.6 |
 | [times-change-at-commit](times-change-at-commit.md) | list | fixed in 0.6; no bug for stores |
@@ -213,6 +214,7 @@ A crash, a hang, or a stall beyond a promise.
 | [early-create-outlives-its-program](early-create-outlives-its-program.md) | new | fixed in 0.6 |
 | [watch-waits-for-a-fifo](watch-waits-for-a-fifo.md) | new | fixed in 0.6 |
 | [creates-go-one-at-a-time](creates-go-one-at-a-time.md) | new | fixed in 0.6 |
+| [crowd-overfills-a-delegation](crowd-overfills-a-delegation.md) | new | fixed in 0.6 |
 | [each-lock-looks-at-every-holder](each-lock-looks-at-every-holder.md) | new | fixed in 0.6 |
 | [late-rename](late-rename.md) | list | fixed in 0.6; a killed program is let go |
 | [rename-lands-after-eviction](rename-lands-after-eviction.md) | list | fixed in 0.6; likewise |
