@@ -131,7 +131,7 @@ fn ring_writes(thread: u32, file: FileId) -> Option<Vec<RingWrite>> {
     Some(writes)
 }
 
-/// Before Linux 6.10 no ring can be read.
+/// Before Linux 6.10 no ring can be read, so there are none.
 fn ring_entries(thread: u32) -> Option<Vec<u8>> {
     let (maps, mut entries) = (fs::read(format!("/proc/{thread}/maps")).ok()?, Vec::new());
     let memory = memory(thread)?;
@@ -142,7 +142,11 @@ fn ring_entries(thread: u32) -> Option<Vec<u8>> {
             return None;
         }
         entries.resize(all, 0);
-        memory.read_exact_at(&mut entries[known..], addresses.start).ok()?;
+        match memory.read_exact_at(&mut entries[known..], addresses.start) {
+            // Another thread has unmapped this ring, which a look a moment later would not have found.
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => entries.truncate(known),
+            read => read.ok()?,
+        }
     }
     Some(entries)
 }

@@ -490,6 +490,29 @@ fn no_write_through_io_uring_is_refused_in_its_own_slice_or_over_bytes_that_its_
     }
 }
 
+#[test]
+fn a_write_at_an_outdated_size_is_not_refused_while_other_rings_come_and_go() {
+    let Some(ring) = Ring::new().filter(Ring::shows_in_proc) else { return };
+    let (cluster, is_over) = (cluster!(mounts: 2), AtomicBool::new(false));
+    let written = thread::scope(|threads| {
+        threads.spawn(|| {
+            let other = Ring::new().unwrap();
+            while !is_over.load(Relaxed) {
+                other.shows_in_proc();
+            }
+        });
+        let write = |number: u32| {
+            let [here, there] = on_both(&cluster, &number.to_string());
+            let file = File::create(here)?;
+            fs::write(there, "a").map(|()| ring.write(0, &file, b"b", 0))
+        };
+        let written: std::io::Result<Vec<_>> = (0..100).map(write).collect();
+        is_over.store(true, Relaxed);
+        written
+    });
+    assert_eq!(written.unwrap(), [1; 100]);
+}
+
 /// Only a write at exactly an outdated size looks like an append.
 #[test]
 fn a_hidden_ring_that_fills_two_slices_of_a_shared_file_is_refused_at_most_once_in_each() {
