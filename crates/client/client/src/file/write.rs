@@ -185,8 +185,12 @@ impl File {
     /// As `fsync`: as [`Self::save`], and other clients commit what they have written so far. It waits for a
     /// silent one. It gives `EIO` once if one has lost writes.
     pub async fn sync(&self) -> Result<(), Errno> {
+        let commits =
+            self.present().is_some_and(|it| it.data.is_dirty() && !it.state.lock().is_committing());
         self.tell_by_sync(self.save().await).await?;
-        let attr = match self.present().is_some_and(|inode| inode.is_sole_writer()) {
+        // An eviction ends the write lock unheard. Only a new commit or a cache lock shows that it still stands.
+        let stands = || commits || self.bound().link().cached().is_some();
+        let attr = match self.present().is_some_and(|inode| inode.is_sole_writer()) && stands() {
             true => None,
             false => Box::pin(self.client.await_writers(&self.caller(), self.id())).await?,
         };

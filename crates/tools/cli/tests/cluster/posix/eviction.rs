@@ -273,17 +273,34 @@ fcntl.flock(file := os.open(input(), os.O_RDWR), fcntl.LOCK_EX)
 input('ready\\n')
 try: os.fsync(file)
 except OSError as error: print(error.errno)";
+    assert_eq!(answer_on_waking(SYNC), format!("{EIO}\n"));
+}
+
+#[test]
+fn a_sync_with_nothing_to_commit_tells_of_a_lock_that_its_sole_writer_has_lost() {
+    const SYNC: &str = "import fcntl, os
+fcntl.flock(file := os.open(input(), os.O_RDWR), fcntl.LOCK_EX)
+os.write(file, b'older')
+os.fsync(file)
+input('ready\\n')
+try: os.fsync(file)
+except OSError as error: print(error.errno)";
+    assert_eq!(answer_on_waking(SYNC), format!("{EIO}\n"));
+}
+
+/// What `script` prints about a call that it makes while its mount is paused and evicted.
+fn answer_on_waking(script: &str) -> String {
     let cluster = cluster!(mounts: 2);
     let [here, there] = on_both(&cluster, "file");
     fs::write(&there, "older").unwrap();
     let mut holder =
-        Program::start(Command::new("python3").args(["-Ic", SYNC]), here.to_str().unwrap());
+        Program::start(Command::new("python3").args(["-Ic", script]), here.to_str().unwrap());
     evict(&cluster, || {
         fs::write(&there, "newer").unwrap();
         holder.send("");
         thread::sleep(Duration::from_millis(200));
     });
-    assert_eq!(holder.finish(), format!("{EIO}\n"));
+    holder.finish()
 }
 
 #[test]
