@@ -33,7 +33,7 @@ A busy machine lowers every rate, so the simulator checks that a job gets its li
 
 ## Whose job it is
 
-A mount trusted what it had read of a thread for a second. A launcher forks, changes into the job's directory, and only then runs the program with the job's environment. So a program's first second went to the launcher, and a short `dd` was not counted at all. A process that is seen for the first time, and has not yet run `execve`, is now checked for that at each request of its first second.
+A mount trusted what it had read of a thread for a second. A launcher forks, changes into the job's directory, and only then runs the program with the job's environment. So a program's first second went to the launcher, and a short `dd` was not counted at all. A process that is seen for the first time, and has not yet run `execve`, is now checked for that throughout its first second. A check at each request doubled such a process's cached `read`, from 18 to 35 µs, so there is at most one in 100 µs.
 
 ## `job_metrics` is off by default
 
