@@ -85,6 +85,9 @@ impl Client {
     /// Makes `change` if `check` allows it, and asks again if the session ends meanwhile: some changes
     /// go on in the next. After a long pause it first finds out whether it has been evicted, or
     /// a change that has nothing to do with the old session would be lost with it.
+    ///
+    /// `change` must own its work, as a box does and `pin!` does not. It may be stopped while it opens the next
+    /// session, and every other call waits until it is dropped.
     pub async fn change_if<T, F: Future<Output = Result<(), Errno>>>(
         &self,
         check: impl Fn() -> F,
