@@ -150,7 +150,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 |---|---|---|---|---|
 | [deep-path-stalls-under-load](deep-path-stalls-under-load.md) | 3 | list | open; in the simulator it is only slow | none |
 | [overload-starves-some-reads](../where-the-time-goes.md#analysis-did-not-keep-up) | 3 | new | open; seen once, at full scale | none |
-| [main-job-missed](../who-goes-first.md) | 4 | list | open | none |
+| [main-job-missed](../where-the-time-goes.md) | 4 | list | open | none |
 | [unseen-watch-hears-of-a-failed-create](unseen-watch-hears-of-a-failed-create.md) | 4 | new | open | no |
 
 ## Tests
