@@ -1,0 +1,155 @@
+# Release 0.6 on one machine
+
+Release builds ran in three turns with release 0.5 (44b707c5), on virtual machines of 32 AMD EPYC cores that ran nothing else, with Linux 6.18 and ext4. [The results](../../docs/results/README.md#one-machine) have the commands, the medians and the targets.
+Each commit below had a machine of its own, so compare only within a table. A cell lists the turns in order. No run was left out.
+
+## 7c9998f1
+
+This commit still had [the unlink with no lookup](../unlinks.md), which the release lacks. That bears on the unlinks here, and on `rm_rf_1500`.
+
+### The checkpoint
+
+One new cluster served all five kinds of calls in turn, in the table's order. The first version (cbfab18) and the last two rows had clusters of their own. Each build had its own generator, and the gain of the new one's cheaper walk has not been taken out.
+A cell has three rounds, as slowest create/slowest close in seconds/the servers' µs for a rank. Every file was read back, with no error. The host withheld 4 to 24 CPU-seconds in a turn of 190 s.
+
+A `g` marks a round in which a worker of the generator ran or waited for a core 80% of the time; cbfab18 does not report that. **Every round like mounts has the mark, in both builds.** So those closes time the mount's code on 12 workers as much as the servers.
+
+| | turn 1 | turn 2 | turn 3 |
+|---|---|---|---|
+| cbfab18, libraries | 1.33/2.00/383, 0.81/1.68/405, 0.85/1.36/325 | 0.72/1.57/264, 0.79/2.32/325, 0.89/1.76/329 | 0.63/1.80/279, 0.86/2.00/293, 0.86/1.61/311 |
+| 0.5, libraries | 0.55/0.84g/205, 0.50/0.75g/199, 0.52/0.85/214 | 0.62/0.98g/230, 0.54/0.95g/231, 0.56/0.95g/218 | 0.60/0.89g/209, 0.44/0.84/193, 0.50/0.93/199 |
+| 0.6, libraries | 0.34/0.75g/185, 0.49/0.78g/183, 0.63/0.78g/207 | 0.38/0.80g/193, 0.46/0.79g/204, 0.57/0.74g/181 | 0.36/0.82/187, 0.43/0.86g/200, 0.52/0.78g/190 |
+| 0.5, Fortran | 1.96/1.96g/390, 2.05/2.05g/414, 2.25/2.25g/412 | 2.17/2.17g/429, 2.42/2.43g/429, 2.47/2.47g/435 | 2.02/2.02g/390, 2.33/2.33g/412, 2.17/2.17g/380 |
+| 0.6, Fortran | 0.89/1.08g/241, 1.00/1.21g/254, 0.93/1.11g/245 | 0.74/1.00g/233, 0.78/1.03g/230, 0.84/1.03g/225 | 0.81/1.03g/234, 0.82/1.08g/218, 0.82/1.09g/224 |
+| 0.5, stdio | 2.01/2.01g/419, 2.03/2.03g/402, 2.19/2.19g/410 | 2.32/2.32g/451, 2.48/2.48g/436, 2.28/2.28g/410 | 2.01/2.01g/402, 2.06/2.06g/405, 2.05/2.05g/370 |
+| 0.6, stdio | 0.79/1.06g/240, 0.85/1.09g/256, 0.81/1.09g/232 | 0.80/1.08g/230, 0.82/1.04g/234, 0.84/1.02g/221 | 0.82/1.10g/231, 0.89/1.04g/236, 0.82/1.09g/225 |
+| 0.5, exclusive | 1.68/1.69g/382, 1.70/1.70g/335, 1.68/1.68g/334 | 1.83/1.84g/415, 1.88/1.88g/370, 1.86/1.86g/355 | 1.69/1.69g/377, 1.60/1.60g/342, 1.61/1.61g/313 |
+| 0.6, exclusive | 0.95/1.18g/260, 1.01/1.29g/250, 1.14/1.29g/259 | 0.84/1.03g/231, 0.80/1.01g/233, 0.94/1.11g/259 | 0.75/0.98g/213, 0.80/1.02g/224, 0.82/1.02g/235 |
+| 0.5, netCDF-4 | 3.40/3.42g/627, 3.58/3.59g/604, 3.54/3.55g/606 | 3.53/3.53g/669, 3.59/3.60g/649, 3.89/3.89g/658 | 3.35/3.35g/644, 3.53/3.54g/615, 3.41/3.41g/592 |
+| 0.6, netCDF-4 | 1.80/1.98g/318, 1.69/1.93g/293, 1.64/2.00g/306 | 1.34/1.78g/306, 1.57/1.88g/295, 1.56/1.90g/291 | 1.31/1.64g/288, 1.47/1.82g/288, 1.42/1.76g/291 |
+| 0.6, Fortran, no reader of the feed | 0.88/1.14g/222, 0.97/1.17g/226, 0.88/1.19g/248 | 0.89/1.21g/277, 0.93/1.25g/260, 0.98/1.30g/268 | 0.88/1.10g/227, 0.91/1.20g/245, 0.89/1.23g/245 |
+| The same with a reader | 0.91/1.14g/255, 0.91/1.13g/268, 0.97/1.16g/233 | 0.89/1.26g/266, 0.90/1.28g/284, 1.04/1.30g/266 | 0.89/1.13g/254, 1.10/1.26g/241, 0.92/1.18g/245 |
+
+The feed's reader followed all projects and read nothing, and was 20 MiB behind at the end. It came first in the second turn.
+
+### Four realistic checkpoints
+
+These are [the workloads of release 0.4's run](one-machine-0.4.md#four-realistic-checkpoints), at the same size, but like mounts. No call had a wrong result; bytes were not compared.
+The host withheld 3, 39 and 78 CPU-seconds from the turns of 0.5, and 3 to 7 from those of 0.6. So the first turn is the fairest.
+
+| s | release 0.5 | 0.6 |
+|---|---|---|
+| The plain checkpoint's close | 0.96, 0.83, 0.93 | 0.57, 0.63, 0.59 |
+| `bora` | 3.93, 4.37, 7.03 | 2.41, 2.95, 2.83 |
+| `chinook`: planning | 0.38, 0.39, 0.38 | **0.42, 0.41, 0.42** |
+| `chinook`: the checkpoint | 1.48, 2.36, 1.85 | 1.34, 1.30, 1.35 |
+| `mistral`: eight waves | 1.61, 1.99, 1.84 | 1.41, 1.55, 1.55 |
+| `mistral`: draining | 2.14, 2.76, 2.61 | **2.83, 2.96, 2.84** |
+| `zonda` | 1.50, 1.82, 2.10 | 1.27, 1.35, 1.21 |
+| Their sum | 11.04, 13.69, 15.81 | 9.68, 10.52, 10.20 |
+| Analysis ended late beside `bora` | 1.71, 1.65, 3.09 | 1.91, 2.48, 2.44 |
+| The same beside `zonda` | 0.33, 0.41, 0.52 | **1.01, 1.05, 0.90** |
+
+Draining is one agent on each node, which makes its files one after another. It gains nothing from creates side by side, and has become slower.
+
+### Analysis, and lone calls
+
+| | release 0.5 | 0.6 |
+|---|---|---|
+| A steady analysis operation, µs of the servers' CPU | 131, 139, 127 | 62, 67, 64 |
+| Its p99, ms | 3.3, 3.4, 3.3 | 3.5, 3.6, 3.5 |
+| A lone library client's create, µs, by `shoal bench ops --clients 1 --ranks 1 --count 900` | 995, 1038, 954 | 1043, 1036, 920 |
+| Its rename | 959, 1081, 922 | 900, 970, 867 |
+| Its unlink | 951, 926, 873 | 968, 937, 807 |
+| Its `mkdir` | 1935, 1931, 1808 | 2129, 2241, 1770 |
+
+| `single-calls`, µs | 0.5, bound | 0.6, bound | 0.5, free | 0.6, free |
+|---|---|---|---|---|
+| `read` | 24, 18, 18 | 48, 35, 34 | 73, 75, 36 | 72, 81, 66 |
+| `write` | 26, 20, 20 | 50, 37, 38 | 88, 85, 86 | 79, 80, 74 |
+| `stat` | 200, 198, 203 | 282, 275, 288 | 932, 885, 866 | 729, 840, 727 |
+| `open_close` | 277, 273, 279 | 398, 393, 398 | 1370, 1196, 1206 | 1020, 1094, 1006 |
+| `create` | 1889, 1700, 1726 | 2034, 2127, 1799 | 2190, 2068, 2028 | 2936, 2852, 2228 |
+| `create_write` | 3073, 2853, 2780 | 3410, 3462, 2877 | 3241, 3150, 2992 | 3945, 4613, 3672 |
+| `unlink` | 1854, 1702, 1576 | 1655, 1785, 1463 | 1879, 1772, 1966 | 2374, 2464, 1728 |
+| `checkpoint` of 21 ranks, ms | 43, 44, 39 | 28, 29, 23 | | |
+
+**A bound caller had become slower in every call but the unlink.** The daemon looked into `/proc` at each request of a forked process's first second, which 920f8e96 throttles.
+
+### Streams
+
+The driver is that of [the study of streams](../streams.md), and is not in this repository. One process wrote 1 GiB in calls of 1 MiB up to `fsync`, and read it through another mount. Twelve object servers were on tmpfs, and every byte was checked.
+
+| | release 0.5 | 0.6 |
+|---|---|---|
+| Write, GB/s | 0.99, 0.91, 0.92 | 1.56, 1.36, 1.64 |
+| The mount's CPU-seconds for a GB | 1.46, 1.65, 1.51 | 1.38, 1.48, 1.29 |
+| Their floor, by `data-floor.c` | 0.55, 0.63, 0.60 | 0.65, 0.90, 0.63 |
+| Read, GB/s | 2.63, 2.25, 2.21 | 2.47, 2.20, 2.57 |
+| The mount's CPU-seconds for a GB | 0.86, 0.95, 0.85 | 0.71, 0.80, 0.67 |
+| Their floor | 0.30, 0.34, 0.32 | 0.34, 0.48, 0.34 |
+| `one_server` stores, GB/s | | 7.9, 6.0, 7.4 |
+| It serves | | 4.8, 3.8, 4.4 |
+
+### A climate scientist's day
+
+The 56 tasks are [those of release 0.4's run](programs-0.4.md#climate-day), on plain mounts with free callers. The geometric mean of the ratios to MooseFS was 1.51, 1.43 and 1.44, and Shoal won 13, 15 and 16 tasks. The task that MooseFS failed is left out.
+
+| s | 0.6 | MooseFS 3.0 |
+|---|---|---|
+| `untar_1500` | 11.100, 12.205, 10.314 | 5.087, 4.252, 5.124 |
+| `diff_r_other_node` | 2.879, 3.085, 2.511 | 1.327, 1.529, 1.604 |
+| `du` | 0.211, 0.365, 0.199 | 0.113, 0.127, 0.111 |
+| `find` | 0.229, 0.234, 0.207 | 0.086, 0.123, 0.125 |
+| `cp_a` | 14.538, 14.070, 13.475 | 5.818, 6.048, 6.969 |
+| `rsync_a` | 16.528, 15.575, 15.605 | 6.746, 7.558, 8.412 |
+| `rsync_nothing_to_do` | 0.959, 0.941, 1.039 | failed, failed, failed |
+| `tar_c_other_node` | 1.647, 1.761, 1.854 | 1.270, 1.542, 1.709 |
+| `rm_rf_1500` | 3.030, 2.740, 3.164 | 0.500, 0.587, 0.658 |
+| `cmake_configure` | 2.284, 1.917, 2.537 | 0.938, 1.122, 1.264 |
+| `make_j4` | 4.134, 3.334, 3.949 | 2.075, 2.473, 2.567 |
+| `make_nothing_to_do` | 0.674, 0.653, 0.628 | 0.302, 0.381, 0.382 |
+| `git_clone` | 8.595, 7.173, 8.984 | 3.973, 4.399, 4.825 |
+| `git_status_other_node` | 1.778, 1.760, 1.621 | 1.625, 1.728, 1.840 |
+| `git_checkout_300` | 2.439, 2.622, 2.650 | 1.024, 1.113, 1.097 |
+| `f90_write_200_restarts` | 0.257, 0.253, 0.251 | 0.113, 0.116, 0.125 |
+| `f90_read_200_restarts` | 0.087, 0.091, 0.085 | 0.044, 0.043, 0.045 |
+| `f90_write_8x8MB` | 0.079, 0.076, 0.070 | 0.130, 0.138, 0.163 |
+| `f90_read_8x8MB` | 0.044, 0.052, 0.048 | 0.030, 0.030, 0.032 |
+| `f90_write_formatted` | 0.111, 0.102, 0.105 | 0.127, 0.135, 0.117 |
+| `f90_read_formatted` | 0.051, 0.043, 0.043 | 0.022, 0.021, 0.021 |
+| `f90_write_direct_access` | 0.188, 0.204, 0.189 | 0.263, 0.297, 0.290 |
+| `f90_read_direct_access` | 0.328, 0.341, 0.325 | 0.338, 0.369, 0.359 |
+| `netcdf3_write_200` | 0.355, 0.404, 0.357 | 0.273, 0.283, 0.270 |
+| `netcdf3_read_200` | 0.228, 0.231, 0.213 | 0.084, 0.092, 0.087 |
+| `netcdf4_write_200` | 0.688, 0.724, 0.663 | 0.446, 0.469, 0.421 |
+| `netcdf4_read_200` | 0.436, 0.448, 0.423 | 0.126, 0.141, 0.138 |
+| `parallel_hdf5_write_62MB` | 0.252, 0.305, 0.266 | 0.250, 0.270, 0.245 |
+| `parallel_hdf5_read` | 0.330, 0.352, 0.308 | 0.261, 0.261, 0.277 |
+| `ncdump_h_120` | 3.103, 3.213, 3.227 | 2.122, 2.285, 2.344 |
+| `ncrcat_120` | 2.385, 2.013, 2.351 | 1.148, 1.200, 1.291 |
+| `cdo_timmean` | 0.492, 0.422, 0.436 | 0.467, 0.514, 0.517 |
+| `ncks_to_netcdf3` | 2.348, 1.945, 2.239 | 3.631, 3.945, 4.142 |
+| `ncks_one_point` | 0.174, 0.152, 0.157 | 0.180, 0.170, 0.174 |
+| `ncatted_in_place` | 8.923, 8.621, 8.103 | 20.703, 20.295, 20.439 |
+| `open_mfdataset_mean` | 4.737, 4.359, 4.607 | 2.989, 3.315, 2.739 |
+| `to_zarr_960_chunks` | 21.771, 20.802, 19.650 | 17.399, 17.412, 14.312 |
+| `rechunk_zarr` | 9.547, 10.904, 9.539 | 8.308, 9.446, 7.114 |
+| `memmap_write_128MB` | 0.677, 0.556, 0.527 | 0.581, 0.703, 0.574 |
+| `memmap_2000_rows` | 0.526, 0.575, 0.480 | 0.706, 0.693, 0.560 |
+| `seek_read_2000_records` | 0.309, 0.333, 0.305 | 0.250, 0.234, 0.200 |
+| `safetensors_save_128MB` | 0.265, 0.223, 0.226 | 0.423, 0.392, 0.317 |
+| `safetensors_load` | 0.299, 0.274, 0.281 | 0.494, 0.491, 0.400 |
+| `samples_save_1000` | 9.906, 9.339, 9.556 | 2.233, 2.089, 1.653 |
+| `shuffled_epoch_1` | 1.364, 1.583, 1.543 | 1.094, 1.099, 0.895 |
+| `shuffled_epoch_2` | 1.013, 1.094, 1.198 | 0.796, 0.776, 0.636 |
+| `sqlite_delete_200_commits` | 5.539, 5.771, 5.201 | 2.000, 2.089, 1.673 |
+| `sqlite_wal_200_commits` | 3.020, 3.122, 2.784 | 0.569, 0.564, 0.488 |
+| `sqlite_500_selects` | 2.525, 2.673, 2.264 | 0.715, 0.674, 0.566 |
+| `log_20_ranks_4000_lines` | 1.007, 1.135, 0.887 | 1.536, 1.353, 1.190 |
+| `echo_append_500` | 1.776, 1.813, 1.485 | 0.928, 0.970, 0.798 |
+| `commands_into_one_log_500` | 2.067, 2.172, 2.011 | 1.702, 1.689, 1.472 |
+| `while_read_20000_lines` | 2.679, 2.717, 2.485 | 0.725, 0.823, 0.605 |
+| `cp_in_256MB` | 0.500, 0.460, 0.431 | 0.805, 0.753, 0.708 |
+| `cmp_other_node` | 0.777, 0.764, 0.729 | 0.541, 0.498, 0.491 |
+| `cp_within_256MB` | 0.402, 0.389, 0.383 | 0.920, 0.891, 0.901 |
