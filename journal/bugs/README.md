@@ -19,6 +19,7 @@ Loses confirmed data, or is a serious security hole.
 
 | bug | source | state |
 |---|---|---|
+| [sync-misses-a-lost-lock](sync-misses-a-lost-lock.md) | new | fixed in 0.6 |
 | [purge-in-a-bind-mount-spares-nothing](purge-in-a-bind-mount-spares-nothing.md) | new | fixed in 0.6 |
 | [async-write-truncates](async-write-truncates.md) | list | fixed in 0.6 |
 | [contained-daemon-fences-nobody](contained-daemon-fences-nobody.md) | new | fixed in 0.6 |
@@ -120,7 +121,6 @@ A wrong answer.
 
 | bug | source | state |
 |---|---|---|
-| [sync-misses-a-lost-lock](sync-misses-a-lost-lock.md) | new | fixed in 0.6 |
 | [feed-tools-answer-wrongly](feed-tools-answer-wrongly.md) | new | fixed in 0.6 |
 | [evicted-crowd-gets-estale](evicted-crowd-gets-estale.md) | new | fixed in 0.6 |
 | [later-files-spoil-a-backup](later-files-spoil-a-backup.md) | new | fixed in 0.6 |

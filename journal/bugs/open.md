@@ -118,9 +118,11 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [nonblocking-flock-waits-30-s](nonblocking-flock-waits-30-s.md) | 3 | new | given up; fixed for signals | yes |
 | [locks-wait-for-a-strangers-file](locks-wait-for-a-strangers-file.md) | 3 | new | open for a case that its page names; the rest is fixed | none |
 | [deadlocks-go-unnoticed](deadlocks-go-unnoticed.md) | 3 | list | open | yes |
+| [eviction-hangs-the-mount](eviction-hangs-the-mount.md) | 3 | new | suspected for scans; the rest is fixed | none |
 | [lease-is-never-broken](lease-is-never-broken.md) | 4 | script | open | yes |
 | [delegation-overflows](delegation-overflows.md) | 4 | list | open | none |
 | [fence-outlasts-its-holder](fence-outlasts-its-holder.md) | 4 | new | given up | yes |
+| [lost-descriptor-calls-succeed](lost-descriptor-calls-succeed.md) | 4 | new | open | none |
 
 ## The daemon and the preload library
 

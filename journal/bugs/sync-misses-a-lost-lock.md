@@ -20,7 +20,4 @@ With the fix, 74 cluster tests that evict a mount passed on the patched mount, o
 
 **Test.** `a_sync_with_nothing_to_commit_tells_of_a_lock_that_its_sole_writer_has_lost` failed 3 runs of 3 before the fix. With the fix, the staged loss came in 0 runs of 6.
 
-**Left.** Thirteen kinds of call were each made as the mount woke, on descriptors in six states. These still succeed, and lose nothing:
-
-- A `close` of a descriptor that had a `flock` and no unflushed write. It asks nobody, and all that the program did under the lock has landed.
-- `fchmod`, `futimens` and `fsetxattr` on a descriptor that had lost writes and no lock, also once the mount has heard. The kernel names no descriptor in those requests.
+[Some other calls still succeed](lost-descriptor-calls-succeed.md).

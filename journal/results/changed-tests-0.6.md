@@ -110,3 +110,26 @@ The model that made these changes wrote this section.
 | The three of `posix::crowds::trips` | The mount's clocks run a hundred times slower during a trial (`far.c`). The proxy waits up to 1 s for calm, not 150 ms. Six trials are allowed, not twelve. | The bounds, ranks and way of counting are the same. Only time in the mount is taken out, which the proxy's gates and a slow machine added. With early creates switched off, all six trials took 22 trips for 21 ranks, and the test failed. At loads of 140 to 230 on 32 cores, 45 runs passed. Of their 240 cases, 9 needed a second trial, and none a third. |
 
 These tests no longer see what a lapsed lease costs. Before the change, 128 ranks of netCDF-4 took 7 to 13 trips where a trial outlasted a lease. A real node whose save takes over a second may pay the same.
+
+## The last changes
+
+A model that wrote none of these changes read them, from 7c9998f1 to 1273172c. The verdicts are model-labelled.
+
+| test | verdict |
+|---|---|
+| The three of `posix::crowds::trips`, with slowed clocks | **They stand as counts of trips, and are weaker as a test of time.** No bound has moved, and they get fewer trials. But every timer of the mount is slowed, not only its leases. So a wait that gathers a crowd's calls lasts a hundred times longer, and a look at a thread hardly ever times out. The counts are those of a node that is never too slow, and no test here notices if such a wait becomes too short. No datagram passes the proxy by, as those go to the proxy's port. The author's runs were from before the revert of af4f2195. After it, three runs at loads of about 200 passed each case at its first trial, with 22 trips for 21 unlinks. Several cases reach their bounds exactly. |
+| `a_watcher_hears_of_the_unlink_of_a_file_that_another_node_has_renamed` is a plain test of 20 rounds, where it had up to 200 | It is stricter, and 20 are enough. At a load of about 200, a script of the same rounds missed the event in 200 of 200 with the placeholder, and in none without. |
+| `a_row_of_unlinks_needs_fewer_lookups_…`, `only_the_first_of_a_row_of_unlinks_…` and the two unit tests of unlinks that wait for company are deleted | They required only what was removed. |
+| `no_unlink_of_a_missing_name_is_sent_even_in_a_row` | It is as strict: the errors are the same, and the count is exact. |
+| `a_client_that_has_set_a_mode_sees_the_next_ones` | It has lost its count of requests, which the revert ends, and its check of the setter's own next `stat`. `a_client_that_has_set_attributes_sees_anothers_read_at_once` has such a `stat`, but only of the access time. |
+| The two new tests of access times | They stand. The expected failure also holds the lag to one lease. |
+| `a_sync_from_which_the_mount_hears_of_its_eviction_…` | It stands, but its holder had not written, so it missed [a sole writer's loss of data](../bugs/sync-misses-a-lost-lock.md#a-sole-writer). Its staging is now shared with the test of that, unchanged. If a sync comes only after the mount has heard, either passes without a test of the race. |
+| `a_second_copy_through_a_writers_descriptor_…` | It stands. If the other mount's write takes a whole lease, it passes without a test of the fix. A script's copies after 300 appends all ended short before the fix, and none after. |
+| The new tests of a crowd of `flock`s, and of rings that come and go | They only add, and assert exact outcomes. |
+
+The same model attacked two fixes on real processes, and found no fault:
+
+- **A closed file's `flock` (29caff85):** of 1,320 non-blocking calls from another node, none was refused after a `close` or a `munmap`, and none was granted while a mapping kept the lock. The holder's node was idle, loaded pages, or stored and synced. The longest call took 1.3 s.
+- **`copy_file_range` (b78976f6):** two nodes copied into each other's sources, and within one file, over 5,000 times. No call took 0.2 s, and every seventh piece was compared.
+
+It wrote the fixes of the sole writer's sync and of [the mount's hang](../bugs/eviction-hangs-the-mount.md) itself, so this is no review of those.
