@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""The work of soak.sh: soak.py SHOAL CLUSTER_DIR MINUTES. Three things go on at once.
+"""The work of soak.sh: soak.py SHOAL CLUSTER_DIR MINUTES. Four things go on at once.
 
 - Every ROUND_S, new clients and two of the mounts write the CHECKPOINTS, which other clients read
   back byte for byte. The round before is then removed. The pace is fixed, so that the garbage is.
+- An analysis job stats and reads a tree of small files, and begins on a new tree every minute.
 - A lone user writes files on one mount. The other reads each at once, and again before removing it.
 - One node after another is killed or paused. A new process has leaked nothing, so the first server
   of each kind and those two mounts are spared.
@@ -28,6 +29,8 @@ from pathlib import Path
 ROUND_S = 15
 # Clients, ranks and bytes. With seven object servers, up to 8 KiB is inline, and a crowd's larger files are packed.
 CHECKPOINTS = {"empty": (100, 20_000, 0), "inline": (100, 10_000, 4096), "packed": (400, 6000, 20_000)}
+ANALYSIS = ["--clients", 20, "--ranks", 20, "--workers", 1, "--analysis-workers", 1, "--analysis-rate", 2000,
+            "--analysis-files", 10_000, "--seconds", 60]
 USERS_SIZES = [0, 4096, 40_000, 1 << 20]
 # Some minutes' worth, so that each outlives several faults.
 USERS_FILES = 400
@@ -115,6 +118,19 @@ def checkpoints():
             return
 
 
+def analysis() -> None:
+    while not over.is_set():
+        (mounts[1] / "soak/analysis").mkdir()
+        words = [shoal, "bench", "analysis", *config, "--under", "/soak/analysis", *ANALYSIS, "--json"]
+        done = subprocess.run(list(map(str, words)), capture_output=True, text=True, timeout=600)
+        assert done.stdout, done.stderr[-2000:]
+        result = json.loads(done.stdout)
+        # A fault may stall the job, which the command reports as an overload. No answer may be wrong.
+        assert not result["failed"] and (done.returncode == 0 or "overload" in result), result
+        say(analysis=result["operations"], unfinished=result["unfinished"], p99_ms=result["latency"]["p99_ms"])
+        run("rm", "-r", mounts[1] / "soak/analysis")
+
+
 def lone_user():
     def content(number):
         return random.Random(number).randbytes(USERS_SIZES[number % len(USERS_SIZES)])
@@ -195,7 +211,7 @@ def judge_leftovers():
 
 
 (mounts[0] / "soak/user").mkdir(parents=True)
-threads = [threading.Thread(target=guarded, args=[work]) for work in (checkpoints, lone_user, hurt)]
+threads = [threading.Thread(target=guarded, args=[work]) for work in (checkpoints, analysis, lone_user, hurt)]
 for thread in threads:
     thread.start()
 over.wait(60 * minutes)

@@ -1,9 +1,9 @@
 #!/bin/bash
-# Checkpoints, deletion and faults on one machine, in which memory, disk and latency must stay level.
+# Checkpoints, analysis, deletion and faults on one machine. Memory, disk and latency must stay level.
 #
 #   benchmarks/soak.sh SHOAL NEW_DIR MINUTES >samples
 #
-# Run it as root. It takes about 4 cores and 6 GB of disk, and ends with its verdict; soak.py tells
+# Run it as root. It takes about 5 cores and 6 GB of disk, and ends with its verdict; soak.py tells
 # the load and the limits. If it fails, the nodes' logs are left in NEW_DIR.logs.
 . "$(dirname "$0")/common.sh"
 isolate "$@"
