@@ -68,12 +68,13 @@ def nodes():
 
 
 def disk_mib(folder):
-    blocks = 0
+    blocks = {}  # By inode, as a table links the log's files.
     for parent, _, names in os.walk(folder):
         for name in names:
             with contextlib.suppress(FileNotFoundError):
-                blocks += os.stat(f"{parent}/{name}").st_blocks
-    return blocks / 2048
+                status = os.stat(f"{parent}/{name}")
+                blocks[status.st_ino] = status.st_blocks
+    return sum(blocks.values()) / 2048
 
 
 def sample(latencies):
