@@ -1,13 +1,85 @@
 # The promise checks of release 0.6
 
-**A record of runs.** None lost confirmed data. Every run with faults broke promises: by known issues, and by two new wrong errors, which are open. All causes are model-labelled.
+**A record of runs.** None lost confirmed data. Every run with all loads broke promises that have known issues. All causes are model-labelled.
+
+## The release's last builds
+
+A model that wrote none of the code listed the promises from the brief, [their table](../../testing/promises.md) and [the semantics](../../docs/use/semantics.md). It recorded some 270 programs on three mounts while nodes failed, and judged the record by 114 of those promises. The check is not in this repository.
+
+| added | what must hold |
+|---|---|
+| Another writer's loss | Only `fsync` and `msync` give that `EIO`, once for each lost session that had the file open for writing, on a descriptor that was open by the eviction. The caller's writes count as saved. |
+| `syncfs` | It may also fail while a file on its mount is open whose `close` then fails. |
+| The fence | `EIO` only for changes, locks and `O_RDWR` opens, of the lost lock's user or root, until that lock's `close`, or 1 s after the dead mount's last use. While a holder keeps a lost lock, none of their changes succeeds. Each load has its own user, but for nine that run as root. |
+| Crowds of creates | Ten threads on each mount make private and equal names, meet four kinds of refusal, and have neighbours killed. One exclusive create wins, all see its inode, and no refused or killed create lands after a look. |
+| Rows of unlinks | One order explains each name. |
+| `shoal rm -r` | The tree stays gone. Open files, outside links and files that are moved out meanwhile stay whole. |
+| The change feed | A live reader and a late one get each confirmed change of those three loads, in each file's order, with no gap, and no refused change. |
+| The upgrade | Beside the faults, servers go from 0.5 to 0.6, back, and forth again. Level 6 follows, and then two of the three mounts. |
+
+The judge caught all 145 doctored records, 37 of them new, and passed four lawful ones. One was missed at first: an `ENXIO` from `lseek` had made earlier writes count as unsaved. That rule is now stricter.
+
+Each run had at least 150 s of faults, at a load average of 200 to 550. None avoided a known bug, and none was repeated. 1273172c adds the cure of a deadlock to 920f8e96.
+
+| commit | seed | kind | calls | faults | breaks beside the usual four |
+|---|---|---|---|---|---|
+| 920f8e96 | 901 | upgrade | 360,015 | 78 | `getcwd`; a closed writer's `EIO` |
+| | 902 | upgrade, preloaded, pools | 509,160 | 84 | `getcwd`; long writes; **the library of 0.5** |
+| | 903 | upgrade, five replicas | 426,001 | 86 | `getcwd`; long writes; `EAGAIN`; **the check's mistake** |
+| | 904 | preloaded, pools | 239,827 | 12 | long writes; a short read |
+| | 905 | plain | 223,736 | 18 | `getcwd`; `EAGAIN` |
+| | 906 | preloaded, five replicas, pools | 221,329 | 14 | `getcwd`; a short read |
+| | 907 | plain, mostly faults of mounts | 259,187 | 19 | a short read; **`ETXTBSY`** |
+| | 908 | preloaded | 207,254 | 22 | `getcwd` |
+| | 909 | five replicas, pools | 240,107 | 22 | `getcwd`; a short read |
+| | 910 | plain, one fault at a time | 281,832 | 10 | a short read |
+| 1273172c | 911 | plain | 367,698 | 26 | a short read |
+| | 912 | upgrade, five replicas | 631,078 | 74 | `getcwd`; long writes; a short read |
+| | 913 | preloaded, pools, mostly faults of mounts | 388,655 | 20 | a short read |
+
+An upgrade's faults include its 44 to 62 restarts. The feed was off in 904, 907, 909 and 910. These breaks were matched with [the known issues](../../docs/known-issues.md) by their triggers, and not traced:
+
+- **The usual four,** in every run: the offset after an append, locks on directories, a new owner's `fchmod`, and `sendfile` and its kin missing an append.
+- An old **`getcwd`** beside a fault, or on a mount of 0.5.
+- **Long writes** that show in part, under `O_DSYNC` or by io_uring, or to io_uring on a mount of 0.5.
+- Two stated limits, which the judge still blames: **a short read** of over 1 MiB by io_uring beside a write, and **`EAGAIN`** for its `RWF_APPEND`.
+
+**`ETXTBSY`** came twice with no fault, 0.7 and 1.0 s after a program's end. That fits [a late release](../bugs/late-release-gives-etxtbsy.md), which no run had shown.
+
+**The library of 0.5** has two bugs that the changelog names. Its creates outlasted their killed programs, on mounts of 0.5. And some 470 calls met a fence after the record's last use of the old mounts, as when [that library keeps directories open](../bugs/preload-keeps-the-fence-up.md). The check ends no job before it replaces a mount, though the upgrade's step 5 asks for that.
+
+**The check's mistake.** A load made its tree just as a mount was stopped, so the tree went onto the bare mount point, where it was found. An `open` then missed it, and the feed lacked its 122 names. That load now makes no missing parent, and 912 and 913 have the change. No second model has read it.
+
+**Trials on 7c9998f1,** with seeds 800 to 805, showed the same kinds, an old access time, and **one old `getcwd` with no fault** (803). There two mounts each moved a directory in which the other's program worked, and both moves took about 3 s, as when [one takes no turn](../move-turns.md#the-design). One of them had been killed 18 s before, and its old session was not yet evicted. Seeds 804 and 805 ran only the loads on directories, without and with killed mounts, and kept every promise. The cause is unknown. A mistake in the check left one server down in the last restart of 801.
+
+**Not judged:** scale, full disks, losses of power, restores, several networks, the library's `remove_tree`, and most limits on time, which hold beside one fault alone. No migration ended: the check cut them off after 40 s, or stopped their mount. The check did not find the two wrong answers of an evicted mount's first `fsync`, which 7c9998f1 had.
+
+### The soak
+
+`benchmarks/soak.sh` ran for an hour on 7c9998f1, at a load average of 90 to 270, with 225 rounds and 129 faults. Nothing was lost or left, and all was within its limits. **It had no analysis job,** which the script has since got.
+
+| medians by thirds, MiB | first | second | last |
+|---|---|---|---|
+| Memory of the spared metadata server | 638 | 692 | 743 |
+| Of a spared mount | 420 | 447 | 443 |
+| Of the spared object server | 119 | 121 | 123 |
+| Disks of the metadata servers | 1,948 | 1,998 | 1,948 |
+| Of the object servers | 1,287 | 1,286 | 1,308 |
+| Of the managers | 409 | 471 | 566 |
+
+**That metadata server's memory was not flat.** It rose by 7% in the last third, where a tenth is allowed, and an hour cannot tell where it ends.
+The managers' rise is mostly the script's: each start links the log's file into the table once more, and the script counted every link. After 23 minutes of the next run it counted 443 MiB, and `du` 401. It now counts a file once.
+
+## The first checks
+
+They had two new wrong errors.
 
 A model that wrote none of the code recorded the calls of over 200 programs on three mounts while nodes failed, and judged the record by [the promises](../../testing/promises.md). It extended [the check of 0.4](reliability-0.4.md), which is not in this repository.
 
 - **New rules.** `EIO` on a mount that kept its session is allowed in three cases: once from a sync after another writer's eviction, from `syncfs` beside a failing `close`, and for a fenced user's change while the record shows the lost lock's descriptor, or a use of the dead mount. Each load has its own user, but for eight that need root.
 - **New loads.** They try the fence, syncs beside another node's writes, times of files written in turn, followers of `pwrite` records and their sizes, and crossing moves of working directories.
 
-## Runs
+### Runs
 
 All used development builds, on 32 cores at a load average of 70 to 230. No run avoided a known bug, and none was repeated.
 
