@@ -107,7 +107,7 @@ An *expected failure* is a test that shows the bug through `known_bug::always`.
 | [store-over-fresh-write-gives-eio](store-over-fresh-write-gives-eio.md) | 4 | list | given up; a part is fixed | yes |
 | [sync-file-range-skips-mappings](sync-file-range-skips-mappings.md) | 4 | list | given up | yes |
 | [exec-beside-closed-mapping](exec-beside-closed-mapping.md) | 4 | list | open for a case that its page names; the rest is fixed | none |
-| [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | 4 | list | open; no run shows it | none |
+| [late-release-gives-etxtbsy](late-release-gives-etxtbsy.md) | 4 | list | open; one overloaded run fits it | none |
 
 ## File locks and the fence
 
