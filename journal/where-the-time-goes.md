@@ -227,3 +227,36 @@ A second run with all, and one of release 0.5, were lost: our script stopped the
 ## Release 0.6
 
 **The question for separate machines:** what are this release's figures at full scale, beside release 0.5's before and after, now that [an unlink looks its name up again](unlinks.md)? And what do faults, five replicas and 2,000,000 ranks cost there? None of those has run at this scale since the redesigns.
+
+The build was 920f8e96. The release adds only the cure of a hang after an eviction. It ran once, on 76 machines; the slowest of those with 4 cores did 84% of the best one's work, and none was chosen.
+The rows are in the order of the run, and each bold one begins a new cluster. Every file was read back, with no error. "Generator" is the time that its busiest worker ran or waited for a core.
+
+| | slowest close of each round, s | slowest create, s | analysis's p99 during it, s | deletion, s | generator, s | echo, s |
+|---|---|---|---|---|---|---|
+| **0.5,** Fortran, the target's load | 7.02, 9.00, 8.37, 7.93 | 6.9 to 8.9 | 1.9, 1.3, 1.7, 0.9 | 19, 18, 17 | 4.8 to 6.7 | 0.6 to 1.4 |
+| Then alone | 4.01, 3.82, 4.43 | 3.8 to 4.4 | | | 2.9 to 3.4 | 0.4 to 0.7 |
+| **0.6,** Fortran, the target's load | 4.07, 6.16, 3.48, 5.10, 5.29, 4.42, 4.68, 4.90, 3.82, 5.65 | 3.0 to 5.9 | 3.8, 4.7, 0.8, 0.7, 1.2, 1.4, 1.4, 1.0, 1.1, 3.6 | 14 to 19, and 27 | 2.7 to 4.1 | 0.4 to 0.9 |
+| Then netCDF-4 | 9.75, 7.78, 6.73, 9.05, 6.45, 7.50, 6.35, 10.29, 7.34, 12.20 | 5.9 to 11.9 | 0.8 to 6.2 | 19 to 28, and 41 | 4.9 to 7.6 | 0.5 to 2.1 |
+| **0.6,** Fortran alone | 2.25, 2.46, 1.94, 2.02, 2.14, 1.74, 2.69, 1.91, 2.27, 2.10 | 2.11, 2.27, then 1.4 to 2.0 | | | 1.3 to 1.8 | 0.3 to 0.7 |
+| Then libraries | 1.89, 1.66, 1.84 | 1.0 to 1.2 | | | 0.9 to 1.1 | 0.3 to 0.5 |
+| Then 2,016,000 ranks on libraries | 13.08, 9.04 | 13.0, 3.6 | | | 5.3, 3.8 | 1.8, 1.4 |
+| **0.6,** Fortran, the target's load with `--remove tree` | 5.01, 3.55, 3.99 | 3.2 to 4.8 | 3.4, 2.1, 1.2 | 3.8, 3.8 | 2.5 to 3.2 | 0.5 to 0.8 |
+| Then beside analysis; a server freezes after 0.4 s | 6.91 | 6.7 | 3.3 | | 4.0 | |
+| A rack does, after 0.5 to 2.2 s | 6.19 | 6.0 | 5.4 | | 4.1 | |
+| Alone; a client pauses with locks | 3.09 | 2.5 | | | 1.6 | |
+| **0.6, five replicas,** Fortran alone | 2.54, 2.12, 3.65, 2.69 | 2.0 to 2.9 | | | 1.5 to 2.1 | 0.5 to 0.7 |
+| **0.5,** Fortran, the target's load | 8.23, 10.41, 10.87, 7.41 | 7.3 to 10.7 | 2.3, 3.4, 1.8, 1.0 | 23, 24, 17 | 4.5 to 6.6 | 0.3 to 1.0 |
+| Then netCDF-4 | 11.93, 11.57 | 11.8, 11.4 | 3.1, 2.1 | 19 | 9.4, 10.5 | 1.0 |
+
+The paused client was evicted, listed all 403,200 files on waking, and its `close` gave `EIO`. After it, all servers froze 0.2 s after another checkpoint's last close, and all machines lost power. The cluster was healthy 8 s after its start, and had every byte.
+Our first try at that gave the generator a flag that it lacks, so it wrote nothing before the power went. The faults ran with no deletion, and the last two with no analysis.
+
+**The median close is 0.58 of release 0.5's, where the aim is a third.** Analysis's p99 is no better than with 0.5, and at worst it is worse.
+
+1. **On even machines the clients' cores are a limit too.** Under the target's load the generator's busiest worker had three quarters of the close, in both builds, and the median machine of clients was 68% busy. In nine of Fortran's ten rounds, the generator's own delay was 73% or more of analysis's p99.
+   A machine runs 600 clients, which a real node does not. So these figures understate the servers. They also hold the gain of the new generator's cheaper walk, which was never timed by itself. More machines of clients would tell both.
+2. **The load doubles the close,** from 2.1 to 4.8 s. Removing the tree in one call leaves 3.6 and 4.0 s, so analysis is the greater part of that.
+3. **A freeze added 1 to 3 s,** against first rounds of 4.07 and 5.01 s with no fault. The aim is 1 s.
+4. **2,016,000 ranks are no quicker than with release 0.4,** which took 8.9 and 10.0 s on other machines. The first round's last create came at 13 s, with 16 elections in the two. We did not trace that.
+
+The 4-core machines' counters were too large for our fetch, so there is no account of the servers' cores. The four realistic checkpoints, large files and cbfab18 did not run at this scale.
