@@ -153,3 +153,79 @@ The 56 tasks are [those of release 0.4's run](programs-0.4.md#climate-day), on p
 | `cp_in_256MB` | 0.500, 0.460, 0.431 | 0.805, 0.753, 0.708 |
 | `cmp_other_node` | 0.777, 0.764, 0.729 | 0.541, 0.498, 0.491 |
 | `cp_within_256MB` | 0.402, 0.389, 0.383 | 0.920, 0.891, 0.901 |
+
+## 39c304fd
+
+The host withheld 1 to 9 CPU-seconds in each of these turns. Callers are free unless a column says otherwise.
+
+| `many-mounts.py`, a second | 0.6 | 0.6, preloaded | 0.5 | MooseFS | CephFS |
+|---|---|---|---|---|---|
+| Empty files: creation | 5314, 4633, 5026 | 5563, 4745, 5345 | 3343, 3406, 3550 | 10781, 10793, 12005 | 1027, 935, 1119 |
+| Empty files: stat | 7957, 6631, 7245 | 12137, 11865, 11764 | 7533, 7340, 8331 | 20284, 21157, 22665 | 1763, 1362, 1728 |
+| Empty files: removal | 3063, 2570, 2747 | 3068, 2723, 3025 | 2860, 2812, 3044 | 11740, 10997, 12770 | 853, 757, 920 |
+| Files of 3,901 bytes: creation | 3756, 3228, 3461 | 3584, 3242, 3650 | 2436, 2548, 2591 | 3308, 3242, 3488 | 866, 819, 884 |
+| Files of 3,901 bytes: read | 14172, 11389, 12805 | 10900, 9886, 10623 | 10972, 12465, 12925 | 13872, 13723, 14187 | 1037, 941, 1081 |
+| A file for each rank, MiB: write | 1547, 1322, 1438 | 1649, 1317, 1389 | 1150, 1330, 1509 | 423, 401, 409 | 784, 763, 792 |
+| A file for each rank, MiB: read | 2511, 2392, 2678 | 2948, 2505, 2497 | 2344, 2358, 2487 | 4710, 3894, 4471 | 1778, 1632, 1815 |
+| One shared file, MiB: write | 809, 829, 760 | 847, 806, 832 | 632, 596, 695 | 212, 205, 201 | 38, 35, 39 |
+| One shared file, MiB: read | 1314, 905, 1131 | 1209, 1074, 1141 | 1055, 1119, 1074 | 434, 426, 464 | 297, 302, 323 |
+
+`many-mounts.py` stands in for mdtest and ior, which could not be installed on that machine.
+
+| everyday work, s | 0.6 | 0.6, bound | 0.6, preloaded | 0.5 | 0.5, bound | MooseFS | CephFS |
+|---|---|---|---|---|---|---|---|
+| 50,000 cold reads of 4 KiB | 3.61, 3.543, 3.653 | 1.605, 1.534, 1.769 | 3.409, 3.579, 3.337 | 4.115, 4.269, 4.081 | 1.446, 1.501, 1.46 | 0.582, 0.611, 0.642 | 0.722, 0.738, 0.667 |
+| 20,000 random reads of the same data | 1.233, 1.35, 1.229 | 1.683, 1.556, 1.767 | 1.35, 1.526, 1.383 | 1.412, 1.685, 1.49 | 1.549, 1.456, 1.509 | 0.073, 0.098, 0.077 | 0.058, 0.065, 0.062 |
+| Ten passes over a mapping | 0.058, 0.066, 0.063 | 0.047, 0.048, 0.062 | 0.061, 0.071, 0.056 | 0.056, 0.061, 0.063 | 0.047, 0.048, 0.051 | 0.042, 0.041, 0.04 | 0.041, 0.051, 0.053 |
+| Ten starts of Python from the mount | 6.862, 6.637, 6.592 | 3.985, 3.847, 4.255 | 4.28, 4.841, 4.665 | 8.404, 8.387, 8.757 | 4.224, 4.187, 4.164 | 3.743, 3.72, 3.627 | 7.928, 9.491, 8.958 |
+| `ls -l` of 5,000 files | 3.641, 3.529, 3.091 | 1.297, 1.358, 1.416 | 0.139, 0.156, 0.159 | 5.373, 5.277, 5.697 | 1.572, 1.525, 1.576 | 1.126, 1.231, 1.226 | 4.798, 5.236, 5.16 |
+| `rm -r` of 5,000 files | 7.526, 8.295, 7.835 | 6.498, 6.346, 7.335 | 7.534, 8.347, 7.709 | 8.029, 7.494, 8.207 | 7.188, 7.389, 7.843 | 1.48, 1.672, 1.517 | 8.428, 9.743, 8.146 |
+
+| cold files at depth 4, µs | 0.6 | 0.5 | MooseFS |
+|---|---|---|---|
+| `stat`, at random | 931, 1101, 1105 | 929, 1044, 948 | 273, 261, 251 |
+| Read, at random | 1320, 1539, 1523 | 1351, 1358, 1396 | 761, 832, 729 |
+| Read, numbered | 1051, 1123, 1344 | 1512, 1492, 1467 | 793, 852, 711 |
+| Read, listed | 1023, 1160, 1159 | 1492, 1480, 1397 | 781, 774, 724 |
+
+| `everyday.py`, µs for a file or MiB | 0.6 | 0.5 |
+|---|---|---|
+| `rsync`, free | 10188, 12220, 10823 | 11924, 11909, 11498 |
+| `rsync`, bound | 12365, 13641, 11783 | 14477, 11970, 12612 |
+| `write`, free | 2143, 2804, 2399 | 2832, 2932, 2630 |
+| `write`, bound | 676, 714, 606 | 1171, 1199, 1224 |
+| `read`, free | 769, 692, 588 | 1018, 790, 721 |
+| `read`, bound | 663, 751, 770 | 714, 810, 726 |
+| `cp`, free | 2364, 2376, 2366 | 6763, 6276, 6350 |
+| `cp`, bound | 882, 893, 779 | 4251, 4532, 4395 |
+
+A free writer took three to four times as long as a bound one here. [An earlier run](../where-the-time-goes.md#on-one-idle-machine-b389f41a) of that task had 755 µs for a MiB. We have not traced the difference.
+
+| a part of the climate scientist's day, s | 0.6 | 0.5 |
+|---|---|---|
+| `memmap_write_128MB` | 0.568, 0.546, 0.580 | 0.878, 0.510, 0.525 |
+| `memmap_2000_rows` | 0.498, 0.474, 0.445 | 0.522, 0.507, 0.519 |
+| `seek_read_2000_records` | 0.292, 0.293, 0.235 | 0.308, 0.301, 0.237 |
+| `safetensors_save_128MB` | 0.216, 0.201, 0.210 | 0.458, 0.271, 0.262 |
+| `safetensors_load` | 0.264, 0.211, 0.242 | 0.274, 0.232, 0.228 |
+| `samples_save_1000` | 8.836, 9.481, 9.490 | 5.419, 5.034, 5.415 |
+| `shuffled_epoch_1` | 1.316, 1.461, 1.369 | 1.451, 1.375, 1.482 |
+| `shuffled_epoch_2` | 0.984, 1.010, 1.076 | 1.124, 1.006, 1.188 |
+| `sqlite_delete_200_commits` | 5.197, 5.073, 5.573 | 4.979, 5.273, 5.750 |
+| `sqlite_wal_200_commits` | 2.815, 2.975, 2.955 | 2.970, 2.911, 2.902 |
+| `sqlite_500_selects` | 2.513, 2.429, 2.666 | 2.382, 2.447, 2.896 |
+
+**`samples_save_1000` takes 1.75 times as long as in release 0.5.** It is four threads of one process that make files in one directory. We have not traced it.
+
+### A spoiled run of `small-files.py life`
+
+To save time, five clusters of 8 and 32 metadata servers ran at once, started 14 to 112 s apart. The host withheld 2,634, 1,692 and 189 CPU-seconds from the turns.
+The script subtracts an idle stretch, so some costs came out negative. **Only the disks' bytes of the later turns mean anything.** In the first turn two clusters of 0.6 met our limit of 260 s, and we kept no logs that would tell why.
+
+| µs of the servers' CPU for a file | create | deletion | KB on the disks for a create |
+|---|---|---|---|
+| 0.5, 8 servers, by name | 366, 351, 307 | 847, 88, 238 | 27.5, 27.3, 26.7 |
+| 0.6, 8 servers, by name | none, 178, 189 | none, 162, 84 | none, 13.4, 13.5 |
+| 0.6, 8 servers, `shoal rm -r` | none, 209, 183 | none, 113, -61 | none, 13.5, 13.6 |
+| 0.5, 32 servers, by name | 523, 237, 394 | 5036, -323, 417 | 26.5, 26.6, 26.7 |
+| 0.6, 32 servers, by name | -6181, 428, 391 | -12635, 745, 92 | 2.1, 13.6, 14.3 |
