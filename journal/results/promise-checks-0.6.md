@@ -4,20 +4,20 @@
 
 ## The release's last builds
 
-A model that wrote none of the code listed the promises from the brief, [their table](../../testing/promises.md) and [the semantics](../../docs/use/semantics.md). It recorded some 270 programs on three mounts while nodes failed, and judged the record by 114 of those promises. The check is not in this repository.
+A model that wrote none of the code listed the promises from the brief, [their table](../../testing/promises.md) and [the semantics](../../docs/use/semantics.md). It recorded some 310 programs on three mounts while nodes failed, and judged the record by 114 of those promises. The check is not in this repository.
 
 | added | what must hold |
 |---|---|
 | Another writer's loss | Only `fsync` and `msync` give that `EIO`, once for each lost session that had the file open for writing, on a descriptor that was open by the eviction. The caller's writes count as saved. |
 | `syncfs` | It may also fail while a file on its mount is open whose `close` then fails. |
-| The fence | `EIO` only for changes, locks and `O_RDWR` opens, of the lost lock's user or root, until that lock's `close`, or 1 s after the dead mount's last use. While a holder keeps a lost lock, none of their changes succeeds. Each load has its own user, but for nine that run as root. |
+| The fence | `EIO` only for changes, locks and `O_RDWR` opens, of the lost lock's user or root, until that lock's `close`, or 1 s after the dead mount's last use. While a holder keeps a lost lock, none of their changes succeeds. Each load has its own user, but for those that need root. |
 | Crowds of creates | Ten threads on each mount make private and equal names, meet four kinds of refusal, and have neighbours killed. One exclusive create wins, all see its inode, and no refused or killed create lands after a look. |
 | Rows of unlinks | One order explains each name. |
 | `shoal rm -r` | The tree stays gone. Open files, outside links and files that are moved out meanwhile stay whole. |
 | The change feed | A live reader and a late one get each confirmed change of those three loads, in each file's order, with no gap, and no refused change. |
 | The upgrade | Beside the faults, servers go from 0.5 to 0.6, back, and forth again. Level 6 follows, and then two of the three mounts. |
 
-The judge caught all 145 doctored records, 37 of them new, and passed four lawful ones. One was missed at first: an `ENXIO` from `lseek` had made earlier writes count as unsaved. That rule is now stricter.
+The judge caught all 145 doctored records, 34 of them new, and passed four lawful ones. One was missed at first: an `ENXIO` from `lseek` had made earlier writes count as unsaved. That rule is now stricter.
 
 Each run had at least 150 s of faults, at a load average of 200 to 550. None avoided a known bug, and none was repeated. 1273172c adds the cure of a deadlock to 920f8e96.
 
@@ -69,6 +69,8 @@ An upgrade's faults include its 44 to 62 restarts. The feed was off in 904, 907,
 
 **That metadata server's memory was not flat.** It rose by 7% in the last third, where a tenth is allowed, and an hour cannot tell where it ends.
 The managers' rise is mostly the script's: each start links the log's file into the table once more, and the script counted every link. After 23 minutes of the next run it counted 443 MiB, and `du` 401. It now counts a file once.
+
+**With analysis** at 2,000 operations a second, it ran for only 39 minutes, on 920f8e96 and at a load average of 110 to 830. That had 131 rounds, 84 faults and 3.2 million operations of analysis, with no error, and left nothing. All was within its limits. The spared metadata server had 569, 679 and 723 MiB.
 
 ## The first checks
 
