@@ -105,7 +105,7 @@ quick: $(ROCKSDB)
 # The tests that depend on the kernel, under one of Debian's in an emulator. Debian 12's own is 6.1.
 KERNEL ?= linux-image-amd64
 # The longest come first.
-KERNEL_TESTS ?= that_share_a_file however_slowly in_a_short_run posix::page_cache mapping posix::readers posix::holes \
+KERNEL_TESTS ?= that_share_a_file however_slowly in_a_short_run four_round_trips posix::page_cache mapping posix::readers posix::holes \
 	posix::programs::ranks_on appends_from_two_mounts a_reader_follows_a_file fallocate_extends held_without_being_opened cannot_remount gives_way_to_a_mode \
 	posix::crowds::a_ posix::crowds::no_ posix::stopping posix::powers held_by_its empty_chown names::outsiders hidden_ring a_long_read_through a_32_bit_program_gets
 # The loads of promises::remapped_files write more than the emulated memory holds, which is also their disk.
