@@ -51,7 +51,7 @@ Each page names its commit. [The changelog of releases 0.1 to 0.4](earlier-relea
 
 | | speed | reliability |
 |---|---|---|
-| Release 0.6 | [One machine](results/one-machine-0.6.md), [where a checkpoint's time goes](where-the-time-goes.md), [what its cures cost](costs-of-level-6.md) | [The changed tests and scripts](results/changed-tests-0.6.md), [the promise checks](results/promise-checks-0.6.md), [the last checks of the cures](results/last-checks-of-the-cures.md), [the testers' scripts](results/reproductions-0.6.md) |
+| Release 0.6 | [One machine](results/one-machine-0.6.md), [where a checkpoint's time goes](where-the-time-goes.md), [what its cures cost](costs-of-level-6.md) | [The changed tests and scripts](results/changed-tests-0.6.md), [the promise checks](results/promise-checks-0.6.md), [the last checks of the cures](results/last-checks-of-the-cures.md), [the release checks](results/release-checks-0.6.md), [the testers' scripts](results/reproductions-0.6.md) |
 | Release 0.5 | [What its cures cost](costs-of-level-5.md) | |
 | Release 0.4 | [Full scale](results/full-scale-0.4.md), [one machine](results/one-machine-0.4.md), [everyday programs](results/programs-0.4.md), [an old file system](results/age-0.4.md), [what its cures cost](costs-of-level-4.md) | [The independent checks](results/reliability-0.4.md), [long runs at a1be90ae](results/long-runs-at-a1be90ae.md), [the last runs](results/last-runs-0.4.md) |
 | Release 0.3 | [Full scale](results/full-scale-0.3.md), [what its fixes cost](results/costs.md) | [The independent check](results/reliability.md), [the project's own checks](results/release-checks.md), [runs up to 269e184](reliability-at-269e184.md), [10,000 seeds](seeds-at-b33fa286.md) |

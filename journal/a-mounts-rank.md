@@ -45,7 +45,7 @@ At full scale that was one rank in ten in quiet rounds, and a third beside analy
 
 ## On Linux 6.1
 
-These ran in the emulator, on a host at a load of 50 to 220.
+These ran in the emulator, on a host at a load of 50 to 220. [Later runs](results/release-checks-0.6.md#linux-61) traced the three corners to the script, and the test of round trips passed.
 
 - **The study's `corners.py` had printed nothing because its mount never came up.** That emulated machine lacked the `loop` module, which a writable mount needs, and the script then hung in its exit. `testing/kernel/boot` has the module.
 - There 19 corners were right, and **three differed:** a `stat`, a rename and an unlink of a pending name gave `ENOENT`. The script takes a create to have begun after 33 ms, which we suspect it had not. `a_call_on_a_name_or_a_directory_waits_for_the_creates_that_the_kernel_has_let_in` waits for the mount's counter instead, and passed there. On Linux 7.3 all 23 were right.

@@ -1,6 +1,6 @@
 # xfstests
 
-**A record, and no decision.** It is of an earlier release.
+**A record, and no decision.** It is of earlier releases. [Release 0.6](results/release-checks-0.6.md#xfstests) had no new failure.
 
 The generic tests of xfstests (63a29724, December 2025) on 6e91bb5, with Linux 7.3, on one busy machine. [A later run](#before-release-04) is at the end.
 
