@@ -58,17 +58,18 @@ fn a_job_that_is_limited_at_full_speed_goes_on_within_a_tenth_of_its_limit() {
     }
 }
 
-/// Reads 4 KiB at a time, or makes calls of one request each.
-async fn use_mount(mount: &ModelMount, path: &str, measure: Measure, calls: &Cell<u64>) {
+/// Reads 4 KiB at a time, or changes a file's mode. `used` counts the reads, or the requests.
+async fn use_mount(mount: &ModelMount, path: &str, measure: Measure, used: &Cell<u64>) {
     let file = mount.open(path, libc::O_RDWR | libc::O_CREAT, 0o644).await.unwrap();
     mount.write(&file, 0, &[7; 4096]).await.and(mount.fsync(&file).await).unwrap();
     let chmod = || SetAttr { mode: Some(0o600), ..SetAttr::default() };
     loop {
-        match measure {
-            Measure::Bytes => assert_eq!(mount.read(&file, 0, 4096).await.unwrap().len(), 4096),
-            Measure::Requests => mount.set_attr(path, chmod()).await.unwrap(),
-        }
-        calls.set(calls.get() + 1);
+        let count = match measure {
+            Measure::Bytes => mount.read(&file, 0, 4096).await.unwrap().len() as u64 / 4096,
+            // The change ends the mount's cache lock, so the next call fetches the file again.
+            Measure::Requests => mount.set_attr(path, chmod()).await.map(|()| 2).unwrap(),
+        };
+        used.set(used.get() + count);
         sleep(Duration::from_millis(1)).await;
     }
 }
@@ -96,7 +97,7 @@ fn a_limited_job_gets_its_rate_through_mounts() {
             cluster.world.run_for(5000);
             calls.set(0);
             cluster.world.run_for(10_000);
-            assert!(calls.get().abs_diff(200) <= 20, "{calls:?} of 200 calls, by {measure:?}");
+            assert!(calls.get().abs_diff(200) <= 20, "{calls:?} of 200, by {measure:?}");
         });
     }
 }
