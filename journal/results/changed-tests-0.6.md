@@ -133,3 +133,12 @@ The same model attacked two fixes on real processes, and found no fault:
 - **`copy_file_range` (b78976f6):** two nodes copied into each other's sources, and within one file, over 5,000 times. No call took 0.2 s, and every seventh piece was compared.
 
 It wrote the fixes of the sole writer's sync and of [the mount's hang](../bugs/eviction-hangs-the-mount.md) itself, so this is no review of those.
+
+## Two changes after failed runs
+
+A model that wrote neither change read both, and ran neither the test nor the check. The verdicts are model-labelled.
+
+| change | verdict |
+|---|---|
+| `a_limited_job_gets_its_rate_through_mounts` counts a `chmod` as two requests (dcac9ca4) | It stands, and is as strict: 180 to 220 requests in 10 s. Since 022a606a, each repeated `chmod` by path fetches the file again. On a real mount of 1273172c, 200 of them counted 401 requests, and 400 counted 801. Under a limit of 20 a second, 200 took 19.6 s, and `shoal top` showed 20 a second for the job and at its server. Half the rate would still fail. The two is assumed, not measured, so the test fails again if a `chmod`'s cost changes. |
+| The promise check's load of trees calls `mkdir` three times, not `makedirs` | It weakens nothing. No judge, due answer or excuse has changed. A missing parent now fails the call, where it was made in silence. That error is excused only if the mount was detached during the call, as for any other call. |
