@@ -228,7 +228,7 @@ A second run with all, and one of release 0.5, were lost: our script stopped the
 
 **The question for separate machines:** what are this release's figures at full scale, beside release 0.5's before and after, now that [an unlink looks its name up again](unlinks.md)? And what do faults, five replicas and 2,000,000 ranks cost there? None of those has run at this scale since the redesigns.
 
-The build was 920f8e96. The release adds only the cure of a hang after an eviction. It ran once, on 76 machines; the slowest of those with 4 cores did 84% of the best one's work, and none was chosen.
+The build was 920f8e96. The release adds the cure of a hang after an eviction, and closes that stop waiting in vain. It ran once, on 76 machines; the slowest of those with 4 cores did 84% of the best one's work, and none was chosen.
 The rows are in the order of the run, and each bold one begins a new cluster. Every file was read back, with no error. "Generator" is the time that its busiest worker ran or waited for a core.
 
 | | slowest close of each round, s | slowest create, s | analysis's p99 during it, s | deletion, s | generator, s | echo, s |

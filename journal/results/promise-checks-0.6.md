@@ -48,7 +48,7 @@ An upgrade's faults include its 44 to 62 restarts. The feed was off in 904, 907,
 
 **The library of 0.5** has two bugs that the changelog names. Its creates outlasted their killed programs, on mounts of 0.5. And some 470 calls met a fence after the record's last use of the old mounts, as when [that library keeps directories open](../bugs/preload-keeps-the-fence-up.md). The check ends no job before it replaces a mount, though the upgrade's step 5 asks for that.
 
-**The check's mistake.** A load made its tree just as a mount was stopped, so the tree went onto the bare mount point, where it was found. An `open` then missed it, and the feed lacked its 122 names. That load now makes no missing parent, and 912 and 913 have the change. No second model has read it.
+**The check's mistake.** A load made its tree just as a mount was stopped, so the tree went onto the bare mount point, where it was found. An `open` then missed it, and the feed lacked its 122 names. That load now makes no missing parent, and 912 and 913 have the change. A second model found that it weakens no judgement.
 
 **Trials on 7c9998f1,** with seeds 800 to 805, showed the same kinds, an old access time, and **one old `getcwd` with no fault** (803). There two mounts each moved a directory in which the other's program worked, and both moves took about 3 s, as when [one takes no turn](../move-turns.md#the-design). One of them had been killed 18 s before, and its old session was not yet evicted. Seeds 804 and 805 ran only the loads on directories, without and with killed mounts, and kept every promise. The cause is unknown. A mistake in the check left one server down in the last restart of 801.
 

@@ -17,6 +17,10 @@ const LONGEST_GAP: Duration = Duration::from_millis(8);
 const LONGEST_WAIT: Duration = Duration::from_millis(32);
 /// A file that stays open for longer after its create is not about to be closed.
 const SHORT_LIFE: Duration = Duration::from_secs(1);
+/// After so many closes in a row have waited in vain, none waits for a while. Threads that close under one mutex, as
+/// Python's and HDF5's do, cannot meet.
+const MOST_VAIN_WAITS: u32 = 3;
+const REST: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Gathering {
@@ -32,8 +36,8 @@ struct State {
 }
 
 impl Gathering {
-    /// Returns when the caller's request is to be sent.
-    pub async fn join(&self, is_followed: bool) {
+    /// Returns when the caller's request is to be sent, and whether another has ended its wait.
+    pub async fn join(&self, is_followed: bool) -> bool {
         let (mut left, now) = (pin!(self.left.notified()), Instant::now());
         let (deadline, turn) = {
             let mut state = self.state.lock();
@@ -44,11 +48,12 @@ impl Gathering {
             let has_left = timeout_at(deadline.min(now + LONGEST_GAP), &mut left).await.is_ok();
             let is_latest = self.state.lock().arrivals == turn;
             if has_left || !is_latest && timeout_at(deadline, left).await.is_ok() {
-                return;
+                return true;
             }
         }
         self.state.lock().deadline = None;
         self.left.notify_waiters();
+        false
     }
 }
 
@@ -58,6 +63,22 @@ impl Gathering {
 pub struct Closes {
     awaited: Mutex<Vec<(Handle, Instant)>>,
     gathering: Gathering,
+    patience: Mutex<Patience>,
+}
+
+#[derive(Default)]
+struct Patience {
+    vain_waits: u32,
+    rests_until: Option<Instant>,
+}
+
+impl Patience {
+    fn note_wait(&mut self, was_met: bool) {
+        self.vain_waits = if was_met { 0 } else { self.vain_waits + 1 };
+        if self.vain_waits == MOST_VAIN_WAITS {
+            *self = Self { vain_waits: 0, rests_until: Some(Instant::now() + REST) };
+        }
+    }
 }
 
 impl Closes {
@@ -71,10 +92,13 @@ impl Closes {
             let mut awaited = self.awaited();
             let Some(at) = awaited.iter().position(|it| it.0 == handle) else { return };
             awaited.swap_remove(at);
-            !awaited.is_empty()
+            !awaited.is_empty() && self.patience.lock().rests_until <= Some(Instant::now())
         };
         if !is_followed || has_commit() {
-            Box::pin(self.gathering.join(is_followed)).await;
+            let was_met = Box::pin(self.gathering.join(is_followed)).await;
+            if is_followed {
+                self.patience.lock().note_wait(was_met);
+            }
         }
     }
 
@@ -110,5 +134,21 @@ mod tests {
         assert_eq!(departures(&[(0, true), (2, true), (20, false)]).await, [10, 10, 20]);
         let stream = Vec::from_iter((0..7).map(|it| (7 * it, it < 6)));
         assert_eq!(departures(&stream).await, [32, 32, 32, 32, 32, 42, 42]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn closes_that_cannot_meet_stop_waiting_for_a_while() {
+        let closes = Closes::default();
+        for _ in 0..2 {
+            (0..6).for_each(|it| closes.expect(Handle(it)));
+            let mut waits = Vec::new();
+            for handle in (0..6).map(Handle) {
+                let began = Instant::now();
+                closes.join(handle, || true).await;
+                waits.push(began.elapsed().as_millis());
+            }
+            assert_eq!(waits, [8, 8, 8, 0, 0, 0]);
+            sleep(REST).await;
+        }
     }
 }
