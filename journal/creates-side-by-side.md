@@ -55,4 +55,7 @@ With 50 ms added, in a new directory, and with mount and ranks on four busy core
 **That slowed threads which close under one mutex.** Four Python threads that save with NumPy took 9.5 s for 1,000 files, against release 0.5's 5.4. Probably each close held the interpreter's lock, and so waited 8 ms for others that could not come.
 Closes now stop waiting for a second, after three in a row have waited in vain. For 500 files, three times in turn on a busy machine: 3.5 to 3.6 s with 0.5, 5.1 to 5.4 before, and 3.4 to 3.9 now.
 
+**A second reading of that change (model-labelled)** found no loss, wrong answer, deadlock or stranded waiter. In one run, a second mount read back 600 files that threads had closed under one mutex, and 9 crowds of 21 with `flock`.
+By reading, three lone closes over 8 ms apart also end the gathering for a real crowd, and for the whole mount, for that second. That costs only commits, and was not counted.
+
 **A wrong guess of ours.** We took the check of the directory's mode under its lock for free, as the walk has just fetched that mode. But a lease runs from its request, so with a round trip of over a second each rank would fetch it again, one after another, and just when a checkpoint is slow. We found that by reading. The check now goes by what its own call has fetched.

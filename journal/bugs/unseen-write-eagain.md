@@ -12,5 +12,5 @@ Rank 4. Breaks P27. Given up.
 
 **Test.** `a_write_from_outside_the_daemons_container_that_names_an_outdated_size_is_not_refused`, an expected failure.
 
-**A ring that went during the look** also caused the refusal, until release 0.6. The daemon listed a process's rings, and could not read one that another thread had unmapped since. It now passes such a ring over.
+**A ring that went during the look** also caused the refusal, in builds between releases 0.5 and 0.6. The daemon listed a process's rings, and could not read one that another thread had unmapped since. It now passes such a ring over.
 `no_write_through_io_uring_is_refused_in_its_own_slice_…` had failed 2 runs of 25 at a load of 130, and then passed 60 of 60. `a_write_at_an_outdated_size_is_not_refused_while_other_rings_come_and_go` stages the race: 5 to 9 of its 100 writes were refused before.
