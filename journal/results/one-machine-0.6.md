@@ -229,3 +229,49 @@ The script subtracts an idle stretch, so some costs came out negative. **Only th
 | 0.6, 8 servers, `shoal rm -r` | none, 209, 183 | none, 113, -61 | none, 13.5, 13.6 |
 | 0.5, 32 servers, by name | 523, 237, 394 | 5036, -323, 417 | 26.5, 26.6, 26.7 |
 | 0.6, 32 servers, by name | -6181, 428, 391 | -12635, 745, 92 | 2.1, 13.6, 14.3 |
+
+## 7b30d16b
+
+The host withheld 201, 47 and 11 CPU-seconds from the turns of 0.6, and at most 2 from the single calls of 0.5.
+
+| `single-calls`, µs | 0.5, bound | 0.6, bound | 0.5, free | 0.6, free |
+|---|---|---|---|---|
+| `read` | 37, 27, 18 | 25, 20, 20 | 34, 90, 67 | 58, 67, 65 |
+| `write` | 20, 36, 20 | 28, 24, 24 | 103, 87, 89 | 73, 89, 70 |
+| `stat` | 202, 203, 214 | 173, 173, 171 | 979, 1028, 943 | 629, 774, 672 |
+| `open_close` | 275, 309, 273 | 283, 333, 284 | 1320, 1570, 1360 | 899, 923, 896 |
+| `create` | 1911, 2436, 2064 | 2283, 2130, 1821 | 2528, 2173, 2292 | 3009, 3066, 2495 |
+| `create_write` | 3778, 3974, 3382 | 3439, 3732, 3007 | 3902, 3863, 3827 | 4132, 5051, 3585 |
+| `unlink` | 2135, 2895, 1953 | 1817, 2140, 1677 | 2135, 3006, 2047 | 2392, 2702, 2216 |
+| `checkpoint` of 21 ranks, ms | 43, 53, 40 | 25, 32, 27 | | |
+
+The throttle has cured the bound caller's reads and `stat`s. A free caller's create is still slower than in release 0.5, in all six turns of both commits.
+
+### The servers' CPU until they are idle
+
+Three clusters of eight servers ran side by side, 9 s apart, so that no bursts met. Their order changed in each turn. Each ran the phases of `small-files.py` on two directories of 50,400 files, with no warming up.
+The creates were counted for 32 s, and the deletion for 70 s. Idling was measured for 6 s with no clients, at 0.35 to 0.41 cores, and taken out. So, unlike in that script, a replay's 2,400 sessions count. `shoal rm -r` opens none.
+
+| | create, µs | deletion, µs | the deletion returned after, s | KB on the disks for a create |
+|---|---|---|---|---|
+| 0.5, by name | 459, 478, 418 | 452, 470, 435 | 3.2, 3.0, 2.8 | 26.6, 26.7, 26.4 |
+| 0.6, by name | 288, 257, 249 | 155, 184, 173 | 2.7, 3.0, 2.9 | 13.4, 13.5, 13.4 |
+| 0.6, `shoal rm -r` | 247, 266, 242 | 81, 94, 86 | 0.2, 0.3, 0.3 | 13.5, 13.5, 13.4 |
+
+Idling is three quarters of the tree's raw figure, so that row is the least certain.
+
+### Analysis with and without datagrams
+
+Two clusters of this build ran `analysis-cost.py` at the same time. One had its servers' UDP ports taken before they started. The first turn was disturbed.
+
+| | the servers' µs for an operation | p99, ms |
+|---|---|---|
+| With datagrams | 95, 64, 77 | 52, 3.6, 3.8 |
+| Without | 158, 116, 117 | 1399, 3.5, 3.5 |
+
+So datagrams save a third or more of that CPU, which is nearly all of the gain over release 0.5.
+
+### The scale model
+
+There was time for one run of each case, and [the results](../../docs/results/README.md#slow-servers) have them all. The host withheld 23 CPU-seconds. `fickle` was cut off by our limit, and `two-half` was not run.
+The even rounds of `one-half` took 1.54 s, where the other cases' took 0.63 to 0.69, so its 0.68 times the ideal means nothing. They ran while the other three models were starting.
