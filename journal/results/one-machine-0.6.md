@@ -215,7 +215,7 @@ A free writer took three to four times as long as a bound one here. [An earlier 
 | `sqlite_wal_200_commits` | 2.815, 2.975, 2.955 | 2.970, 2.911, 2.902 |
 | `sqlite_500_selects` | 2.513, 2.429, 2.666 | 2.382, 2.447, 2.896 |
 
-**`samples_save_1000` takes 1.75 times as long as in release 0.5.** It is four threads of one process that make files in one directory. We have not traced it.
+**`samples_save_1000` takes 1.75 times as long as in release 0.5.** It is four threads of one process that make files in one directory. [It has since been cured](../creates-side-by-side.md).
 
 ### A spoiled run of `small-files.py life`
 
