@@ -54,6 +54,8 @@ With 50 ms added, in a new directory, and with mount and ranks on four busy core
 
 **That slowed threads which close under one mutex.** Four Python threads that save with NumPy took 9.5 s for 1,000 files, against release 0.5's 5.4. Probably each close held the interpreter's lock, and so waited 8 ms for others that could not come.
 Closes now stop waiting for a second, after three in a row have waited in vain. For 500 files, three times in turn on a busy machine: 3.5 to 3.6 s with 0.5, 5.1 to 5.4 before, and 3.4 to 3.9 now.
+The checkpoint on 32 cores showed no cost of that (da1dc8a2 and ae3a5e4f, three turns), but the host withheld up to 304 CPU-seconds from a turn. Fortran's median close was 1.35 s before and 1.27 after, and netCDF-4's 2.38 and 2.31. The worst were 3.47 and 3.09, and 3.04 and 4.54.
+In that most disturbed turn a netCDF-4 rank sent up to 5.5 messages, where all others had 4.4 to 4.7. So a starved node may lose its gathering.
 
 **A second reading of that change (model-labelled)** found no loss, wrong answer, deadlock or stranded waiter. In one run, a second mount read back 600 files that threads had closed under one mutex, and 9 crowds of 21 with `flock`.
 By reading, three lone closes over 8 ms apart also end the gathering for a real crowd, and for the whole mount, for that second. That costs only commits, and was not counted.

@@ -142,3 +142,7 @@ A model that wrote neither change read both, and ran neither the test nor the ch
 |---|---|
 | `a_limited_job_gets_its_rate_through_mounts` counts a `chmod` as two requests (dcac9ca4) | It stands, and is as strict: 180 to 220 requests in 10 s. Since 022a606a, each repeated `chmod` by path fetches the file again. On a real mount of 1273172c, 200 of them counted 401 requests, and 400 counted 801. Under a limit of 20 a second, 200 took 19.6 s, and `shoal top` showed 20 a second for the job and at its server. Half the rate would still fail. The two is assumed, not measured, so the test fails again if a `chmod`'s cost changes. |
 | The promise check's load of trees calls `mkdir` three times, not `makedirs` | It weakens nothing. No judge, due answer or excuse has changed. A missing parent now fails the call, where it was made in silence. That error is excused only if the mount was detached during the call, as for any other call. |
+
+## A race in the test of lingering descriptors
+
+`a_descriptor_that_lingers_holds_up_only_the_closer` failed once, on ae3a5e4f, with `ECONNRESET` in place of the end of the stream. The closer's thread had closed the socket, with its unread message, before the test looked. The test now looks before any thread has the connection. Its assertions are the same.

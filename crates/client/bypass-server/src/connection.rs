@@ -166,8 +166,11 @@ mod tests {
         assert!(connection.receive(&mut [0; 8]).await.is_err());
         let unread = rustix::io::ioctl_fionread(&connection.socket);
         assert_eq!(unread, Ok(1), "to take the message is to close its descriptor");
-        Closer::start().unwrap().close(connection);
+        // This closer has no thread, which could reset the socket before the program has looked.
+        let (idle, queued) = mpsc::channel();
+        Closer(idle).close(connection);
         assert_eq!(net::recv(&theirs, &mut [0; 8], RecvFlags::empty()), Ok((0, 0)));
+        Closer::start().unwrap().close(queued.recv().unwrap());
         assert_eq!(slots.available_permits(), 0, "the close is still under way");
 
         drop(listener);
