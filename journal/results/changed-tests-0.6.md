@@ -146,3 +146,8 @@ A model that wrote neither change read both, and ran neither the test nor the ch
 ## A race in the test of lingering descriptors
 
 `a_descriptor_that_lingers_holds_up_only_the_closer` failed once, on ae3a5e4f, with `ECONNRESET` in place of the end of the stream. The closer's thread had closed the socket, with its unread message, before the test looked. The test now looks before any thread has the connection. Its assertions are the same.
+
+## A test that still fails now and then
+
+`a_crowd_like_a_mounts_sends_what_a_real_one_does` failed in the full run on 2892566b: the modelled netCDF-4 crowd sent 22 commits, and not 21. Beside 40 busy loops it failed so in 2 of 72 runs, and in 1 of 143 with ae3a5e4f undone.
+Probably a rank comes later than the gathering waits, and another's unlock commits its file. The test allows the real mount that, and not the model. We have not changed it.
